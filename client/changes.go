@@ -27,8 +27,8 @@ type ChangeRange struct {
 
 // The reasons why a reader that keeps a copy of the state must list the ledger again.
 const (
-	// RulesChanged says that keys may have become readable, or ceased to be, without being written. A contract has been deployed
-	// or upgraded, or the signer's rights have changed.
+	// RulesChanged says that keys may have become readable, or ceased to be, without being written. A contract has been
+	// deployed, upgraded, stopped or resumed, or the signer's rights have changed.
 	RulesChanged = "rules_changed"
 	// NoVerdict says that the block has a change on which a rule gave no verdict, and which has been left out.
 	NoVerdict = "no_verdict"

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"strings"
+
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/rule"
@@ -75,16 +77,19 @@ func (v *View) Reader(member string) (Reader, bool) {
 	}}}}, member}, true
 }
 
-// MayRead asks the read rule about a key that has some value. The rule may have failed, and then it has not judged.
+// MayRead asks the read rule about a key that has some value. It has not judged if it fails, or if its contract is stopped.
 func (r Reader) MayRead(key string, value func() hold.Value) (allowed, judged bool) {
-	p := r.rules.askAbout(r.member, key, value)
-	return p.allowed, p.failure == ""
+	return r.verdict(key, r.rules.askAbout(r.member, key, value))
 }
 
 // MaySeeStatement is MayRead for the statement rule.
 func (r Reader) MaySeeStatement(key string) (allowed, judged bool) {
-	p := r.rules.maySeeStatement(r.member, key)
-	return p.allowed, p.failure == ""
+	return r.verdict(key, r.rules.maySeeStatement(r.member, key))
+}
+
+func (r Reader) verdict(key string, p permission) (allowed, judged bool) {
+	name, _, _ := strings.Cut(key, "/")
+	return p.allowed, p.allowed || p.failure == "" && !r.rules.isStopped(name)
 }
 
 // Steps is the work that the rules have done so far.

@@ -6,6 +6,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/changelog"
 	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/testing/testbed"
 )
 
 // A mirror goes by these numbers to tell that it has all of a deal.
@@ -40,15 +41,19 @@ func TestALogNamesTheBatchInWhichItsRootSentACommit(t *testing.T) {
 func TestAReaderOfChangesAsksNoRuleOfAStoppedContract(t *testing.T) {
 	w := newCutWorld(t, nil)
 	a := w.ledger("a")
-	mayRead := func() bool {
-		reader, _ := a.View().Reader("alice")
-		allowed, _ := reader.MayRead("s/k", func() hold.Value { return nil })
-		return allowed
+	expect := func(member string, want bool) {
+		t.Helper()
+		reader, _ := a.View().Reader(member)
+		allowed, judged := reader.MayRead("s/k", func() hold.Value { return nil })
+		_, statementJudged := reader.MaySeeStatement("s/k")
+		if allowed != want || judged != want || statementJudged != want {
+			t.Errorf("%s may read: %t; that is judged: %t, and the statement: %t", member, allowed, judged, statementJudged)
+		}
 	}
-	kept, before := a.Checkpoint(), mayRead()
+	expect("alice", true)
+	kept := a.Checkpoint()
 	w.enactAtA(builtInVersion(2, 0))
 	w.accept(must(a.Cut(kept, ledger.CutTerms{})), "b", "c", "d")
-	if !before || mayRead() {
-		t.Errorf("alice may read before the cut: %t, and after it: %t", before, mayRead())
-	}
+	expect("alice", false)
+	expect(testbed.Auditor, true)
 }

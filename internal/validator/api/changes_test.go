@@ -89,3 +89,16 @@ func TestNoChangesAreRememberedFromBeforeARivalCut(t *testing.T) {
 		require.EqualValues(t, n+1, page.Blocks[0].TimeMs, cut)
 	}
 }
+
+// A contract can be resumed in the same version.
+func TestTheRulesChangeWhenAContractIsStoppedOrResumed(t *testing.T) {
+	f := newFollower(t)
+	f.keep(t.TempDir(), 1, 100)
+	rules := func(stopped ...*wire.ContractVersion) []byte {
+		f.view.Cut = &wire.CutState{Stopped: stopped}
+		var page wire.ChangePage
+		require.NoError(t, page.UnmarshalVT(must(f.from(100)).Page))
+		return page.Rules
+	}
+	require.NotEqual(t, rules(), rules(&wire.ContractVersion{Name: "bank", Version: 1}))
+}

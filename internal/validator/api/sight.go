@@ -37,6 +37,9 @@ func newSight(view *ledger.View, who viewer, reader ledger.Reader, key string) *
 	for _, name := range slices.Sorted(maps.Keys(view.Sources)) {
 		rules = fmt.Appendln(rules, name, view.Sources[name].Version)
 	}
+	for _, stopped := range view.Cut.GetStopped() {
+		rules = fmt.Appendln(rules, stopped.Name, "is stopped")
+	}
 	digest := sha256.Sum256(rules)
 	return &sight{
 		who: who, reader: reader, key: key, fingerprint: digest[:fingerprintBytes], statements: map[string]verdict{},
