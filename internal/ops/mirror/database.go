@@ -8,16 +8,12 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-
-	"harbourline.example/calltree/client"
 )
 
 //go:embed schema.sql
@@ -39,8 +35,8 @@ type database struct {
 	schema string
 	// turn is that of the table mirror, as the statements so far will leave it.
 	turn int64
-	// singly gives each record and deal statements of its own, so that a failure names it.
-	singly bool
+	// careful is set once a row has been refused. It costs savepoints, with which such rows are found.
+	careful bool
 	// next has yet to be sent. inTransaction is as that will leave it.
 	next          script
 	inTransaction bool
@@ -188,30 +184,12 @@ func (d *database) forgetState(ledger string) {
 // write adds what has been sifted to the tables.
 func (d *database) write(s *sifted) {
 	d.begin()
-	if d.singly {
-		d.writeSingly(s)
-		return
-	}
-	d.next.deals(s.parts)
-	d.next.records(s.records)
-	d.next.balances(s.balances)
-	d.next.eventsAndPostings(s.parts)
-	d.next.adopt(s.parts)
-}
-
-func (d *database) writeSingly(s *sifted) {
-	for _, p := range merge(s.parts) {
-		d.next.about(p.name(), func() { d.next.deals([]*part{p}) })
-	}
-	for _, key := range slices.Sorted(maps.Keys(s.records)) {
-		d.next.about(fmt.Sprintf("the record %q", key), func() { d.next.records(map[string]record{key: s.records[key]}) })
-	}
-	for _, key := range slices.Sorted(maps.Keys(s.balances)) {
-		one := map[string]client.BalanceChange{key: s.balances[key]}
-		d.next.about(fmt.Sprintf("the balance %q", key), func() { d.next.balances(one) })
-	}
-	for _, p := range s.parts {
-		d.next.about("an event or a posting of "+p.name(), func() { d.next.eventsAndPostings([]*part{p}) })
+	for _, rows := range s.rowSets() {
+		if d.careful {
+			d.next = append(d.next, statement{careful: rows})
+		} else {
+			rows.add(&d.next, indexed, 0, rows.count)
+		}
 	}
 	d.next.adopt(s.parts)
 }

@@ -174,26 +174,70 @@ func TestOutsideAPublishedMirrorStoresAndUndoes(t *testing.T) {
 	ts.expect("SELECT (SELECT count(*) FROM postings), (SELECT count(*) FROM events), count(*) FROM deals", "(0,0,0)")
 }
 
-func TestOutsideWhatAnIndexRefusesIsNamed(t *testing.T) {
-	t.Parallel()
-	url, long := postgres.For(t).URL, []byte(`"`)
+func longText() []byte {
+	long := []byte(`"`)
 	for random := rand.New(rand.NewPCG(1, 1)); len(long) < 8000; {
 		long = fmt.Appendf(long, "%x", random.Uint64())
 	}
-	long = append(long, '"')
-	tablesAt(t, url).run("CREATE INDEX ON records (value); CREATE INDEX ON events (data); CREATE INDEX ON deals (args)")
+	return append(long, '"')
+}
+
+func TestOutsideWhatAnIndexCannotHoldIsStoredAllTheSame(t *testing.T) {
+	t.Parallel()
+	ts, long := newTables(t), longText()
+	ts.run(`CREATE INDEX ON records (value); CREATE INDEX ON events (data); CREATE INDEX ON deals (args);
+		CREATE INDEX ON postings ((right(key, 1)::int)); CREATE INDEX ON balances ((right(key, 1)::int));
+		CREATE PUBLICATION everything FOR ALL TABLES`)
+	ts.careful = true
+	save := func(height uint64, value []byte, account string) {
+		t.Helper()
+		err := ts.save(height, client.Deal{
+			Args: value, Events: []client.DealEvent{{Data: value}}, Postings: []client.BalanceChange{{Key: account, Balance: int64(height)}},
+			Records: []client.RecordChange{{Key: "cash/a", JSON: []byte("1")}, {Key: "cash/b", JSON: value}, {Key: "cash/c", JSON: []byte("3")}},
+		})
+		if err := cmp.Or(err, ts.wait()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const records = "SELECT key, length(value::text) > 8000, tableoid::regclass FROM records"
+	save(1, []byte("2"), "cash/1")
+	save(2, long, "cash/x")
+	save(3, long, "cash/x")
+	ts.expect(records, "(cash/a,f,records) (cash/b,t,records_unindexed) (cash/c,f,records)")
+	ts.expect("SELECT count(*) FROM deals JOIN events USING (deal) JOIN postings USING (deal) WHERE args = data", "(3)")
+	ts.expect("TABLE balances", "(cash/1,1) (cash/x,3)")
+	save(4, []byte("2"), "cash/1")
+	ts.expect(records, "(cash/a,f,records) (cash/b,f,records) (cash/c,f,records)")
+	ts.cut("cash", 2)
+	ts.expect("SELECT (SELECT count(*) FROM postings), (SELECT count(*) FROM events), count(*) FROM deals", "(1,1,1)")
+
+	root, other := paying("title", 5), paying("cash", 7)
+	root.Args, root.Reference, other.Reference = long, fmt.Sprintf("ab%030d", 9), fmt.Sprintf("ab%030d", 9)
+	for _, p := range []*part{other, root, other} {
+		ts.saveParts(p)
+	}
+	ts.expect("SELECT ledger, length(args::text) > 8000 FROM deals WHERE root = 'title'", "(title,t)")
+}
+
+func TestOutsideWhatTheOwnersRulesRefuseIsNamed(t *testing.T) {
+	t.Parallel()
+	url, long := postgres.For(t).URL, longText()
+	tablesAt(t, url).run(`ALTER TABLE records ADD CHECK (length(value::text) < 99); CREATE UNIQUE INDEX ON events (name);
+		CREATE INDEX ON deals (args);
+		CREATE TRIGGER own BEFORE UPDATE ON deals FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()`)
 	for want, deal := range map[string]client.Deal{
 		`the record "cash/bills/long"`: {
 			Records: []client.RecordChange{{Key: "cash/bills/a", JSON: []byte("1")}, {Key: "cash/bills/long", JSON: long}},
 		},
-		`(id "event"`: {ID: "event", Events: []client.DealEvent{{Name: "long", Data: long}}},
+		`(id "event"`: {ID: "event", Events: []client.DealEvent{{Name: "twice"}, {Name: "twice"}}},
 		`(id "args"`:  {ID: "args", Args: long},
 	} {
 		ts := tablesAt(t, url)
-		ts.singly = true
+		ts.careful = true
 		if err := cmp.Or(ts.save(1, deal), ts.wait()); !refusesRow(err) || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, and want %s", err, want)
 		}
+		_ = ts.conn.Close(t.Context()) // That ends its transaction, as the mirror would.
 	}
 }
 

@@ -72,8 +72,9 @@ func Run(ctx context.Context, config Config) error {
 		connection.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
 	}
 	var last error
+	careful := false
 	for connected := false; ; {
-		p := &pass{Config: config, spare: errors.Is(last, errOvertaken), db: database{schema: config.Schema, singly: refusesRow(last)}}
+		p := &pass{Config: config, spare: errors.Is(last, errOvertaken), db: database{schema: config.Schema, careful: careful}}
 		conn, err := pgx.ConnectConfig(ctx, connection)
 		if err == nil {
 			p.db.conn = conn
@@ -83,9 +84,10 @@ func Run(ctx context.Context, config Config) error {
 		switch {
 		case err == nil || !connected || ctx.Err() != nil:
 			return err
-		case refusesRow(err) && p.db.singly:
-			return fmt.Errorf("%w. The mirror leaves nothing out, so change the index, constraint or trigger that refuses it", err)
+		case refusesRow(err) && careful:
+			return fmt.Errorf("%w. The mirror leaves nothing out, so change the constraint or trigger that refuses it", err)
 		case refusesRow(err):
+			careful = true
 		case !mayPass(err):
 			return err
 		case last != nil && err.Error() == last.Error():
@@ -97,13 +99,6 @@ func Run(ctx context.Context, config Config) error {
 		last = err
 		sleep(ctx, retryAfter)
 	}
-}
-
-// refusesRow reports whether an error is about some value, as when that is too long for an index of the owner's.
-func refusesRow(err error) bool {
-	refusal, ok := errors.AsType[*pgconn.PgError](err)
-	// The classes of data, constraints, limits, and errors that a function has raised.
-	return ok && slices.Contains([]string{"22", "23", "54", "P0"}, refusal.Code[:2])
 }
 
 func mayPass(err error) bool {
@@ -219,7 +214,6 @@ func (p *pass) step(ctx context.Context) error {
 		if err := p.db.wait(); err != nil {
 			return err
 		}
-		p.db.singly = false
 		p.Note("The mirror is up to date.")
 	}
 	p.unsaved, p.level = false, caughtUp

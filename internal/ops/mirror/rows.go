@@ -9,19 +9,51 @@ import (
 	"harbourline.example/calltree/client"
 )
 
-func (s *script) eventsAndPostings(parts []*part) {
-	var events, postings, place fields
+// rowSets returns what is to be stored, table by table.
+func (s *sifted) rowSets() []*rowSet {
+	deals, parts := merge(s.parts), s.parts
+	records, balances := slices.Sorted(maps.Keys(s.records)), slices.Sorted(maps.Keys(s.balances))
+	all := []*rowSet{{
+		"deals", len(deals), func(i int) string { return deals[i].name() },
+		func(to *script, on shelf, i, j int) { to.deals(on, deals[i:j]) },
+	}, {
+		"records", len(records), func(i int) string { return fmt.Sprintf("the record %q", records[i]) },
+		func(to *script, on shelf, i, j int) { to.records(on, records[i:j], s.records) },
+	}, {
+		"balances", len(balances), func(i int) string { return fmt.Sprintf("the balance %q", balances[i]) },
+		func(to *script, on shelf, i, j int) { to.balances(on, balances[i:j], s.balances) },
+	}, {
+		"events", len(parts), func(i int) string { return "an event of " + parts[i].name() },
+		func(to *script, on shelf, i, j int) { to.events(on, parts[i:j]) },
+	}, {
+		"postings", len(parts), func(i int) string { return "a posting of " + parts[i].name() },
+		func(to *script, on shelf, i, j int) { to.postings(on, parts[i:j]) },
+	}}
+	return slices.DeleteFunc(all, func(rows *rowSet) bool { return rows.count == 0 })
+}
+
+func (f fields) place(p *part) fields {
+	return f.uuid(p.Reference).text(p.Ledger).bigint(int64(p.Height)).integer(p.Index).time(p.TimeMs)
+}
+
+func (s *script) events(on shelf, parts []*part) {
+	var rows fields
 	for _, p := range parts {
-		place = place[:0].uuid(p.Reference).text(p.Ledger).bigint(int64(p.Height)).integer(p.Index).time(p.TimeMs)
 		for n, e := range p.Events {
-			events = append(events.row(9), place...).integer(uint32(n)).text(e.Contract).text(e.Name).jsonb(e.Data)
-		}
-		for _, posting := range p.Postings {
-			postings = append(postings.row(8), place...).text(posting.Key).bigint(posting.Amount).bigint(posting.Balance)
+			rows = rows.row(9).place(p).integer(uint32(n)).text(e.Contract).text(e.Name).jsonb(e.Data)
 		}
 	}
-	s.copy("events (deal, ledger, height, position, time, number, contract, name, data)", events)
-	s.copy("postings (deal, ledger, height, position, time, key, amount, balance)", postings)
+	s.copy(on.of("events")+" (deal, ledger, height, position, time, number, contract, name, data)", rows)
+}
+
+func (s *script) postings(on shelf, parts []*part) {
+	var rows fields
+	for _, p := range parts {
+		for _, posting := range p.Postings {
+			rows = rows.row(8).place(p).text(posting.Key).bigint(posting.Amount).bigint(posting.Balance)
+		}
+	}
+	s.copy(on.of("postings")+" (deal, ledger, height, position, time, key, amount, balance)", rows)
 }
 
 // adoptEvents moves events to the latest other deal with the same id, if there is one.
@@ -64,8 +96,11 @@ func (p *part) name() string {
 	return fmt.Sprintf("the deal %s (id %q, in block %d of %s)", p.Reference, p.ID, p.Height, p.Ledger)
 }
 
+// moveDeals comes before insertDeals, which sees only one shelf.
+const moveDeals = `WITH moved AS (DELETE FROM ONLY %s WHERE deal = ANY($1::uuid[]) RETURNING *) INSERT INTO %s SELECT * FROM moved`
+
 // A deal comes twice if a ledger has lost its part in a cut, and has it again. The root's part then says more than any other.
-const insertDeals = `INSERT INTO deals SELECT unnest($1::uuid[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]),
+const insertDeals = `INSERT INTO %s AS deals SELECT unnest($1::uuid[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]),
 		string_to_array(unnest($5::text[]), ' '), unnest($6::text[]), unnest($7::jsonb[]), unnest($8::jsonb[]), unnest($9::text[]),
 		unnest($10::bigint[]), unnest($11::timestamptz[])
 	ON CONFLICT (deal) DO UPDATE SET submitter = coalesce(deals.submitter, excluded.submitter), id = coalesce(deals.id, excluded.id),
@@ -73,9 +108,8 @@ const insertDeals = `INSERT INTO deals SELECT unnest($1::uuid[]), unnest($2::tex
 			excluded.method, excluded.args, excluded.result, excluded.ledger, excluded.height, excluded.time)
 	WHERE excluded.ledger = excluded.root`
 
-func (s *script) deals(parts []*part) {
+func (s *script) deals(on shelf, deals []*part) {
 	var references, roots, submitters, ids, signers, methods, args, results, ledgers, heights, times fields
-	deals := merge(parts)
 	for _, p := range deals {
 		references, roots, ledgers = references.uuid(p.Reference), roots.text(p.Root), ledgers.text(p.Ledger)
 		submitters, ids = submitters.textOrNull(p.Submitter), ids.textOrNull(p.ID)
@@ -84,16 +118,18 @@ func (s *script) deals(parts []*part) {
 		heights, times = heights.bigint(int64(p.Height)), times.time(p.TimeMs)
 	}
 	if n := len(deals); n > 0 {
-		s.add(insertDeals, references.array(uuids, n), roots.array(texts, n), submitters.array(texts, n), ids.array(texts, n),
+		s.add(fmt.Sprintf(moveDeals, (!on).of("deals"), on.of("deals")), references.array(uuids, n))
+		s.add(fmt.Sprintf(insertDeals, on.of("deals")),
+			references.array(uuids, n), roots.array(texts, n), submitters.array(texts, n), ids.array(texts, n),
 			signers.array(texts, n), methods.array(texts, n), args.array(jsonbs, n), results.array(jsonbs, n),
 			ledgers.array(texts, n), heights.array(bigints, n), times.array(timestamps, n))
 	}
 }
 
-func (s *script) records(records map[string]record) {
+func (s *script) records(on shelf, changed []string, records map[string]record) {
 	var keys, values, heights, deals fields
 	var gone []string
-	for _, key := range slices.Sorted(maps.Keys(records)) {
+	for _, key := range changed {
 		if r := records[key]; r.json == nil {
 			gone = append(gone, key)
 		} else {
@@ -101,17 +137,17 @@ func (s *script) records(records map[string]record) {
 		}
 	}
 	s.delete("records", gone)
-	if n := len(records) - len(gone); n > 0 {
-		s.add(`INSERT INTO records SELECT unnest($1::text[]), unnest($2::jsonb[]), unnest($3::bigint[]), unnest($4::uuid[])
+	if n := len(changed) - len(gone); n > 0 {
+		s.add(on.takingKeys("records")+` SELECT unnest($1::text[]), unnest($2::jsonb[]), unnest($3::bigint[]), unnest($4::uuid[])
 			ON CONFLICT (key) DO UPDATE SET value = excluded.value, height = excluded.height, deal = excluded.deal`,
 			keys.array(texts, n), values.array(jsonbs, n), heights.array(bigints, n), deals.array(uuids, n))
 	}
 }
 
-func (s *script) balances(balances map[string]client.BalanceChange) {
+func (s *script) balances(on shelf, changed []string, balances map[string]client.BalanceChange) {
 	var keys, amounts fields
 	var gone []string
-	for _, key := range slices.Sorted(maps.Keys(balances)) {
+	for _, key := range changed {
 		if b := balances[key]; b.Gone {
 			gone = append(gone, key)
 		} else {
@@ -119,8 +155,8 @@ func (s *script) balances(balances map[string]client.BalanceChange) {
 		}
 	}
 	s.delete("balances", gone)
-	if n := len(balances) - len(gone); n > 0 {
-		s.add(`INSERT INTO balances SELECT unnest($1::text[]), unnest($2::bigint[])
+	if n := len(changed) - len(gone); n > 0 {
+		s.add(on.takingKeys("balances")+` SELECT unnest($1::text[]), unnest($2::bigint[])
 			ON CONFLICT (key) DO UPDATE SET balance = excluded.balance`, keys.array(texts, n), amounts.array(bigints, n))
 	}
 }

@@ -75,6 +75,17 @@ CREATE TABLE balances (
     balance bigint NOT NULL
 ) WITH (fillfactor = 70);
 
+-- A row that an index of the owner's cannot hold goes to one of these. A query of the parent reads it, but no index is inherited.
+CREATE TABLE deals_unindexed (PRIMARY KEY (deal)) INHERITS (deals);
+CREATE TABLE events_unindexed () INHERITS (events);
+CREATE INDEX ON events_unindexed (deal);
+ALTER TABLE events_unindexed REPLICA IDENTITY FULL;
+CREATE TABLE postings_unindexed () INHERITS (postings);
+CREATE INDEX ON postings_unindexed (deal);
+ALTER TABLE postings_unindexed REPLICA IDENTITY FULL;
+CREATE TABLE records_unindexed (PRIMARY KEY (key)) INHERITS (records);
+CREATE TABLE balances_unindexed (PRIMARY KEY (key)) INHERITS (balances);
+
 -- The parts of committed deals that a ledger or an outside system lacks now. A later event takes a split back.
 CREATE VIEW splits AS
 SELECT DISTINCT split.deal, split.data->>'dropped_by' AS dropped_by

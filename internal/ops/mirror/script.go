@@ -3,7 +3,6 @@ package mirror
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"strings"
 
@@ -21,21 +20,12 @@ type statement struct {
 	rows       fields
 	// ifNoRow, if it is set, is the failure of a statement that changes nothing.
 	ifNoRow error
-	// subject is the one thing that it stores, if there is one.
-	subject string
+	// careful, if it is set, stands for all the rest.
+	careful *rowSet
 }
 
 func (s *script) add(sql string, parameters ...[]byte) {
 	*s = append(*s, statement{sql: sql, parameters: parameters})
-}
-
-// about names the subject of the statements that a function adds.
-func (s *script) about(subject string, add func()) {
-	first := len(*s)
-	add()
-	for i := range (*s)[first:] {
-		(*s)[first+i].subject = subject
-	}
 }
 
 // copy takes a table with its columns.
@@ -47,9 +37,7 @@ func (s *script) copy(into string, rows fields) {
 
 func (s script) run(ctx context.Context, conn *pgconn.PgConn) error {
 	for _, next := range s {
-		if err := next.run(ctx, conn); err != nil && next.subject != "" {
-			return fmt.Errorf("storing %s: %w", next.subject, err)
-		} else if err != nil {
+		if err := next.run(ctx, conn); err != nil {
 			return err
 		}
 	}
@@ -57,6 +45,9 @@ func (s script) run(ctx context.Context, conn *pgconn.PgConn) error {
 }
 
 func (s statement) run(ctx context.Context, conn *pgconn.PgConn) (err error) {
+	if s.careful != nil {
+		return s.careful.store(ctx, conn, 0, s.careful.count)
+	}
 	const header, trailer = "PGCOPY\n\xff\r\n\x00" + "\x00\x00\x00\x00\x00\x00\x00\x00", "\xff\xff"
 	var done pgconn.CommandTag
 	if s.rows == nil {
