@@ -132,8 +132,8 @@ func (r *replica) takeShown(shown []*wire.Certificate, passOn func([]*wire.Certi
 		return endedByShownCut, nil
 	}
 	found, err := r.compare(shown[0])
-	// A validator that keeps up is only a moment behind the client, and its next blocks are no news to the others.
-	if r.heed(clientWitness, found) && (found.contradicts || !r.driver.KeepsUp()) {
+	// Even a validator that keeps up cannot tell whether it is only a moment behind, since its clock may have been put back too.
+	if r.heed(clientWitness, found) {
 		passOn(shown[:1])
 	}
 	if found.contradicts {

@@ -31,6 +31,9 @@ func (n *node) warnings() []string {
 		if split := m.Split(now); split != "" {
 			warnings = append(warnings, split)
 		}
+		if unreached := m.Unreached(now); unreached != "" {
+			warnings = append(warnings, unreached)
+		}
 		if lag := m.Lag(); lag > 0 {
 			warnings = append(warnings, fmt.Sprintf("this validator executes blocks %v after the others: its disk or its CPU is slow",
 				lag.Round(time.Millisecond)))

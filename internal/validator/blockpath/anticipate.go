@@ -39,7 +39,7 @@ func (a *anticipation) onceRecorded(then func()) {
 }
 
 func (c *certifier) anticipates() bool {
-	return c.pace.far() && c.caughtUp && c.seat >= 0 && !c.replay.underWay() && c.view.Unsealed == nil
+	return c.pace.far() && c.caughtUp && c.seat >= 0 && !c.replay.underWay() && c.view.Unsealed == nil && !c.rollback.holds()
 }
 
 func (c *certifier) anticipate(id []byte, result *ledger.Result, signed Signed) *Signed {

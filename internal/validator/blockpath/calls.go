@@ -142,15 +142,18 @@ func (m *Machine) Limp() string { return m.fitness.cause }
 // is making blocks. One that stands still may have a block under way with batches that this validator has never seen.
 func (m *Machine) Current() bool { return m.rollback.current() }
 
-// Excludes reports whether the times of this validator's blocks rule a header out.
-func (m *Machine) Excludes(header *wire.Header) bool { return m.rollback.timeline.excludes(header) }
+// Excludes reports whether this validator's latest blocks rule a header out.
+func (m *Machine) Excludes(header *wire.Header) bool { return m.rollback.excludes(header) }
 
-// Hold takes a header whose certificate has been checked against the view's Certifiers. From then on this validator signs no
-// block that rules it out. It reports whether the header is beyond all that the validator has, or has been shown.
+// Hold takes a header whose certificate has been checked against the view's Certifiers. Until this validator has computed that
+// header, it signs no new block. It reports whether the header is beyond all that the validator has, or has been shown.
 func (m *Machine) Hold(now time.Time, witness string, header *wire.Header) (news bool) {
 	m.now = now
 	return m.rollback.hold(witness, header)
 }
+
+// Unreached says what to do about a held header, while the validator has long signed nothing for its sake. Otherwise it returns "".
+func (m *Machine) Unreached(now time.Time) string { return m.rollback.unreached(now) }
 
 // Opened says how far the engine's log went when it was opened.
 func (m *Machine) Opened(logged uint64) { m.rollback.opened(logged) }

@@ -61,6 +61,7 @@ type certifier struct {
 	rotation *rotation
 	judge    *judge
 	replay   *replay
+	rollback *rollback
 	carrier  *carrier
 
 	// Heights up to first needed no certificate, and those up to height have one.
@@ -88,6 +89,14 @@ func (c *certifier) round(height uint64) *round {
 		c.rounds[height] = &round{height: height}
 	}
 	return c.rounds[height]
+}
+
+// recentAt returns the certificate of a height if that is still in memory, or nil.
+func (c *certifier) recentAt(height uint64) *wire.Certificate {
+	if height <= c.first || height > c.height || c.height-height >= recentCertificates {
+		return nil
+	}
+	return c.recent[height%recentCertificates]
 }
 
 // Signed is a validator's signatures for one block. It is empty for one without a seat.
@@ -397,6 +406,7 @@ func (c *certifier) publish(r *round) {
 	c.pace.learnTurnaround(c.leads() && c.caughtUp, c.now.Sub(r.seen))
 	c.noteNeeded(r)
 	c.height, c.recent[r.height%recentCertificates] = r.height, r.certificate
+	c.rollback.followCertificate(r.height)
 	c.judge.followRound(r)
 	c.out.Certified = append(c.out.Certified, r.certificate)
 	if r.result.Header.GetNext() != nil {

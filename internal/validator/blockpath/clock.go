@@ -42,6 +42,7 @@ type clock struct {
 	proposer *proposer
 	links    *links
 	rotation *rotation
+	rollback *rollback
 
 	heard [limits.MostSeats]*heard
 	late  [limits.MostSeats]lateness
@@ -216,6 +217,10 @@ func (c *clock) hear(from mesh.Peer, reading *wire.Reading) {
 	seat := c.view.Validators.Seat(from.Key[:])
 	if seat < 0 || !bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) || reading.Signature.Second != nil {
 		return
+	}
+	// One that is no later than its last may be the very same.
+	if last := c.heard[seat]; from.Key == c.Self && (last == nil || reading.GetTimeMs() > last.GetTimeMs()) {
+		c.rollback.noteReading(reading)
 	}
 	waited := c.late[seat].waited(c.now, c.Clock().Sub(time.UnixMilli(reading.GetTimeMs())))
 	if !waited && (!c.fresh(c.heard[seat]) || reading.GetHeight() >= c.heard[seat].GetHeight()) {

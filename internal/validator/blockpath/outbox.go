@@ -109,6 +109,17 @@ func (o *outbox) arrived(point progress) bool {
 	return point == progress{} || count >= o.destination.Witnesses()
 }
 
+// informed reports whether an honest seat has shown all that it can of this ledger's history.
+func (o *outbox) informed() bool {
+	count := 0
+	for n := range o.seats {
+		if o.seats[n].informed {
+			count++
+		}
+	}
+	return count > 0 && count >= o.destination.Witnesses()
+}
+
 // back counts a seat's word on who leads, and reports whether that has changed the leader.
 func (o *outbox) back(from *seat, leader int) bool {
 	from.backs, from.backing = leader, leader != o.leader

@@ -48,6 +48,7 @@ type replay struct {
 	*core
 	certifier *certifier
 	fitness   *fitness
+	rollback  *rollback
 
 	// catchingUp is set from when the engine is found catching up until the first block after that.
 	catchingUp bool
@@ -74,7 +75,7 @@ type withheld struct {
 // withhold takes charge of a round's share if the block may have been executed before, and reports whether it has.
 func (p *replay) withhold(r *round, record Record, share *nodepb.Share) bool {
 	replayed := p.catchingUp || len(p.withheld) > 0 || record.Signed != nil || record.Certificate != nil
-	p.catchingUp = !p.caughtUp
+	p.catchingUp, r.signedBefore = !p.caughtUp, bytes.Equal(record.Signed, r.digest[:])
 	if !replayed {
 		return false
 	}
@@ -103,9 +104,17 @@ func (p *replay) synced(count int) {
 	}
 }
 
-// release lets a round's share go, once it has been recorded.
+// release lets a round's share go, unless a witness has shown a later block to which this one may not lead.
 func (p *replay) release(r *round, share *nodepb.Share, reading *wire.Reading) {
-	letGo := func() {
+	doubted := p.rollback.doubt(r, share)
+	if !doubted {
+		p.letGo(r, share, reading)
+	}
+}
+
+// letGo sends a round's share once it has been recorded.
+func (p *replay) letGo(r *round, share *nodepb.Share, reading *wire.Reading) {
+	send := func() {
 		p.certifier.adoptShare(r, share, reading)
 		if r.height == p.lastReleased {
 			// The leader may not be known yet. To ask again at every block would use up this validator's budget with its peers.
@@ -114,9 +123,9 @@ func (p *replay) release(r *round, share *nodepb.Share, reading *wire.Reading) {
 		}
 	}
 	if r.anticipation != nil {
-		r.anticipation.onceRecorded(letGo)
+		r.anticipation.onceRecorded(send)
 	} else {
-		p.record(order.Signed{Height: r.height, Digest: r.digest[:]}, letGo)
+		p.record(order.Signed{Height: r.height, Digest: r.digest[:]}, send)
 	}
 }
 

@@ -226,3 +226,26 @@ func TestTheTimeSpentWithholdingDoesNotPutOffTheNextQuestion(t *testing.T) {
 	r.w.tamper = nil
 	r.w.until("the leader has the certificate", r.seat(0).patience(), func() bool { return r.seat(0).certified == r.View().Height })
 }
+
+// A power cut has taken the certificates. Two seats are down, and two had not got as far as signing.
+func TestBlocksBelowAWitnessAreCertifiedAgainAfterAPowerCut(t *testing.T) {
+	r := newReplayed(t)
+	height, shown := r.block.Result.View.Height, proto.CloneOf(r.block.Result.Header)
+	shown.Height, shown.TimeMs = height+1000, shown.TimeMs+time.Hour.Milliseconds()
+	r.each(func(v *validator) { v.step(func() { v.Hold(r.w.now, "a backup", shown) }) })
+	r.seat(5).dead, r.seat(6).dead = true, true
+	r.replay(Record{}, 3, 4)
+	r.replay(signedRecord(r.block.Result.HeaderBytes), 0, 1, 2)
+	r.w.until("the block is certified", 3*time.Second, func() bool { return r.certificates[height] != nil })
+}
+
+func TestABlockBelowAWitnessThatNobodyHasSignedIsNotSignedAfterARestart(t *testing.T) {
+	r := newReplayed(t)
+	shown := proto.CloneOf(r.block.Result.Header)
+	shown.Height, shown.TimeMs = shown.Height+1000, shown.TimeMs+time.Hour.Milliseconds()
+	r.each(func(v *validator) { v.step(func() { v.Hold(r.w.now, "a backup", shown) }) })
+	r.replay(Record{}, 0, 1, 2, 3, 4, 5, 6)
+	if r.w.run(5 * time.Second); len(r.shared) > 0 || !strings.Contains(r.seat(1).Unreached(r.w.now), "calltree recover") {
+		t.Errorf("seats %v have signed it, and one says %q", r.shared, r.seat(1).Unreached(r.w.now))
+	}
+}

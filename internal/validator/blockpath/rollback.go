@@ -28,16 +28,11 @@ type rollback struct {
 	carrier   *carrier
 
 	timeline timeline
-	// held is the highest block that a witness has shown, and that this validator has yet to reach.
-	held sighting
+	// held is the highest block that a witness has shown, and that this validator has yet to compute (held.go).
+	held    sighting
+	doubted []doubted
 	// logged is the last block that the engine's log had when it was opened, or nil until then.
 	logged *uint64
-}
-
-// sighting is a genuine header of this ledger, and who has shown it.
-type sighting struct {
-	*wire.Header
-	witness string
 }
 
 const timelineMoments = 1024
@@ -104,9 +99,9 @@ func (r *rollback) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn 
 		r.verifyShown(from, validators, latest, func() { r.fail(RolledBack(from.Ledger, header)) }, goOn)
 	}
 	switch p := r.carrier.peer(from.Ledger); {
-	case r.timeline.excludes(header), r.view.EndedOtherwise(header, latest.GetHeader()):
+	case r.excludes(header), r.view.EndedOtherwise(header, latest.GetHeader()):
 		prove()
-	case !r.current() && header.GetHeight() > max(r.view.Height, r.held.GetHeight()):
+	case (!r.current() || p == nil || !p.out.informed()) && header.GetHeight() > max(r.view.Height, r.held.GetHeight()):
 		r.verifyShown(from, validators, latest, func() {
 			r.hold(from.Ledger, header)
 			if r.out.Err == nil {
@@ -159,27 +154,6 @@ func (r *rollback) current() bool {
 	return r.caughtUp && !r.replay.catchingUp && r.now.Sub(r.judge.executedAt) < standsStillAfter
 }
 
-func (r *rollback) hold(witness string, header *wire.Header) (news bool) {
-	if r.timeline.excludes(header) {
-		r.fail(RolledBack(witness, header))
-	}
-	news = header.GetHeight() > max(r.view.Height, r.held.GetHeight())
-	if news {
-		r.held = sighting{header, witness}
-	}
-	return news
-}
-
-// followBlock adds the last block to the timeline, and stops the machine if that rules out the header which is held.
-func (r *rollback) followBlock() {
-	r.timeline.record(moment{height: r.view.Height, setbacks: r.view.Setbacks, timeMs: r.view.TimeMs})
-	if r.held.Header != nil && r.timeline.excludes(r.held.Header) {
-		r.fail(RolledBack(r.held.witness, r.held.Header))
-	} else if r.view.Height >= r.held.GetHeight() {
-		r.held = sighting{}
-	}
-}
-
 func (r *rollback) opened(logged uint64) { r.logged = &logged }
 
 // replayed reports whether this validator has all that it had before it started. Unlike current, that needs no running ledger.
@@ -203,14 +177,9 @@ func (c *carrier) witnessed() bool {
 // askAboutRollback asks a peer's seats in turn, from this validator's start until an honest one that has caught up has
 // answered. A ledger that was put back by hand has nothing else to tell it so.
 func (c *carrier) askAboutRollback(p *peer) {
-	o, informed := &p.out, 0
+	o := &p.out
 	o.follow(c.Validators(p.name))
-	for n := range o.seats {
-		if o.seats[n].informed {
-			informed++
-		}
-	}
-	if informed >= o.destination.Witnesses() || !c.due(o.askAt) {
+	if o.informed() || !c.due(o.askAt) {
 		return
 	}
 	o.asked++

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -135,4 +137,84 @@ func TestNoBlockThatABackupRulesOutIsCertified(t *testing.T) {
 	if w.cash.wantRolledBack(); w.cash.certificates[kept+1] != nil {
 		t.Error("a second history has a certified block")
 	}
+}
+
+// putBackWithClocks loses some seconds of blocks, and sets the clocks back by more. It returns the last lost header.
+func (w *world) putBackWithClocks(lost time.Duration) (kept uint64, header *wire.Header) {
+	rollBack := w.cash.rollBack()
+	kept, header = w.cash.View().Height, new(wire.Header)
+	w.run(time.Minute)
+	w.cash.load(lost, "put")
+	w.run(2 * time.Second)
+	w.must(header.UnmarshalVT(w.fx.View().Peers["cash"].Latest.GetHeader()))
+	rollBack()
+	maps.DeleteFunc(w.cash.certificates, func(height uint64, _ *wire.Certificate) bool { return height > kept })
+	w.cash.restart()
+	w.cash.each(func(v *validator) { v.skew = time.UnixMilli(w.cash.View().TimeMs).Sub(w.now) })
+	return kept, header
+}
+
+func TestALedgerThatWasPutBackWithItsClocksCertifiesNothingBelowAWitness(t *testing.T) {
+	for _, witness := range []string{"a backup", "a peer"} {
+		w := newWorld(t)
+		kept, header := w.putBackWithClocks(time.Second)
+		if witness == "a backup" {
+			w.tamper = partition
+			w.cash.each(func(v *validator) { v.step(func() { v.Hold(w.now, witness, header) }) })
+		} else { // It is running by the time that the peer can be reached.
+			w.tamper = partition
+			w.run(time.Second)
+			w.tamper = nil
+			w.run(2 * time.Second)
+			kept = w.cash.View().Height
+		}
+		w.cash.seat(0).submit("alice", "put")
+		w.run(10 * time.Second)
+		if stopped := w.cash.rolledBack(); stopped <= seven.Faulty || w.cash.certificates[kept+1] != nil {
+			t.Errorf("after the word of %s, %d seats have stopped, and block %d is certified: %t",
+				witness, stopped, kept+1, w.cash.certificates[kept+1] != nil)
+		}
+	}
+}
+
+// Its time is that of the lost block, so only the header shows the difference.
+func TestAnotherHeaderOfACertifiedHeightStopsAValidator(t *testing.T) {
+	for _, ahead := range []uint64{0, 1} {
+		w := newWorld(t)
+		v, l := w.cash.seat(3), w.cash
+		v.busy = ahead > 0
+		l.await(l.seat(0).submit("alice", "put"), time.Second)
+		w.run(100 * ms)
+		var header wire.Header
+		w.must(header.UnmarshalVT(l.certificates[l.View().Height].Header))
+		header.StateDigest[0]++
+		v.step(func() { v.Hold(w.now, "a client", &header) })
+		v.busy = false
+		v.execute()
+		if w.run(time.Second); !errors.Is(v.err, ErrRolledBack) {
+			t.Errorf("with a header that is %d ahead, it has ended with %v", ahead, v.err)
+		}
+	}
+}
+
+// Two seats die, and so two that have fallen behind must sign blocks below the one that they are shown.
+func TestLaggardsThatAreShownACertificateSignWhatOthersHaveSigned(t *testing.T) {
+	w := newWorld(t)
+	l := w.cash
+	late := []*validator{l.seat(3), l.seat(4)}
+	w.tamper = func(_, _ *validator, m proto.Message) bool { return sharesIn(m) == nil }
+	for _, v := range late {
+		v.busy = true
+	}
+	first := l.View().Height + 1
+	l.load(20*ms, "put")
+	shown := proto.CloneOf(l.blocks[len(l.blocks)-1].Result.Header)
+	shown.Height, shown.TimeMs = shown.Height+1000, shown.TimeMs+time.Hour.Milliseconds() // It is too far off to be reached.
+	l.seat(5).dead, l.seat(6).dead, l.pause, w.tamper = true, true, time.Hour, nil
+	for _, v := range late {
+		v.step(func() { v.Hold(w.now, "a client", shown) })
+		v.busy = false
+		v.execute()
+	}
+	w.until("the blocks are certified", 2*time.Second, func() bool { return l.certificates[first] != nil })
 }

@@ -31,6 +31,8 @@ type round struct {
 	seen, at time.Time
 	// own is this validator's share. That of a handover is deferred until the earlier rounds have ended.
 	own, deferred *nodepb.Share
+	// signedBefore says that this validator had signed the same header before it started.
+	signedBefore bool
 	// anticipation is set if this validator signed the block before it was final.
 	anticipation *anticipation
 
