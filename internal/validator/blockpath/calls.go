@@ -152,7 +152,7 @@ func (m *Machine) Hold(now time.Time, witness string, header *wire.Header) (news
 	return m.rollback.hold(witness, header)
 }
 
-// Unreached says what to do about a held header, while the validator has long signed nothing for its sake. Otherwise it returns "".
+// Unreached says what to do about a held header, if the validator has long signed nothing for its sake, or else "".
 func (m *Machine) Unreached(now time.Time) string { return m.rollback.unreached(now) }
 
 // Opened says how far the engine's log went when it was opened.

@@ -132,7 +132,7 @@ func (r *rollback) unreached(now time.Time) string {
 	if len(r.doubted) == 0 || !r.holds() || now.Sub(r.doubted[0].at) < stuckAfter {
 		return ""
 	}
-	return fmt.Sprintf("%s has seen block %d, and too few validators know of a block %d that leads to it, so this one signs nothing: "+
-		"start any that are down, or run `calltree recover` if the ledger's machines have been put back",
+	return fmt.Sprintf("%s has seen block %d, and too few validators know of a block %d that leads to it, "+
+		"so this one signs nothing: start any that are down, or run `calltree recover` if the ledger's machines have been put back",
 		r.held.witness, r.held.GetHeight(), r.doubted[0].height)
 }

@@ -111,13 +111,13 @@ func (o *outbox) arrived(point progress) bool {
 
 // informed reports whether an honest seat has shown all that it can of this ledger's history.
 func (o *outbox) informed() bool {
-	count := 0
+	seats := 0
 	for n := range o.seats {
 		if o.seats[n].informed {
-			count++
+			seats++
 		}
 	}
-	return count > 0 && count >= o.destination.Witnesses()
+	return seats > 0 && seats >= o.destination.Witnesses()
 }
 
 // back counts a seat's word on who leads, and reports whether that has changed the leader.
