@@ -32,7 +32,10 @@ func (u unready) Health(context.Context, *connect.Request[wire.HealthRequest]) (
 
 func TestCallsDoNotPileUpForARootThatHasStopped(t *testing.T) {
 	t.Parallel()
-	for _, stopped := range []bool{true, false} { // Otherwise its trees are only slow.
+	// A root that has not stopped has only slow trees. While it makes blocks, their age shows nothing, as with validators that do
+	// not state it.
+	for _, root := range []struct{ stopped, makesBlocks bool }{{true, false}, {true, true}, {false, true}} {
+		stopped := root.stopped
 		synctest.Test(t, func(t *testing.T) {
 			s := newScriptOn(t, listenInMemory)
 			var back atomic.Bool
@@ -40,8 +43,8 @@ func TestCallsDoNotPileUpForARootThatHasStopped(t *testing.T) {
 				d.ValidatorServiceHandler = unready{d.server, func() bool { return stopped && !back.Load() }}
 				d.take = func(requests []pool.Request) bool { return !back.Load() || s.order(requests) }
 			}
-			go func() { // So the age of the last block shows nothing, as with validators that do not state it.
-				for ; !back.Load(); time.Sleep(time.Second) {
+			go func() {
+				for ; root.makesBlocks && !back.Load(); time.Sleep(time.Second) {
 					s.with(func() { s.seal(nil) })
 				}
 			}()

@@ -231,9 +231,11 @@ func TestAPeerAcceptsOneSuccessorAndHearsTheOldSetNoMore(t *testing.T) {
 	b := w.ledger("b")
 	before := b.Received("a")
 	w.block(old, &wire.Payload{Calls: [][]byte{testbed.SignCall(w.call("fork", "a", "call b [ put k 1 ]"), 1)}})
-	forged := b.Forged("a", [][]byte{old.Sent("b")[0].Bytes})
+	sent := old.Sent("b")
+	forged := b.Forged("a", [][]byte{sent[len(sent)-1].Bytes})
 	forged.Certificate = testbed.Certify(old.View().Validators, testbed.Quorum, forged.Certificate.Header)
-	if w.block(b, &wire.Payload{Deliveries: []*wire.Delivery{old.Delivery(b, 1, 1), forged}}); b.Received("a") != before {
+	w.block(b, &wire.Payload{Deliveries: []*wire.Delivery{old.Delivery(b, 1, uint64(len(sent))), forged}})
+	if b.Received("a") != before {
 		t.Error("b has heard the old validators")
 	}
 }

@@ -32,6 +32,7 @@ func TestOutsideADeedThatCannotAnswerRejectsNoDeal(t *testing.T) {
 	deed := w.moodyDeed()
 	for _, mood := range []anvil.Mood{anvil.Shut, anvil.Wasteful} {
 		w.do(w.bob, anvil.Feel(deed.Address, mood))
+		w.starves = mood == anvil.Wasteful
 		w.want("busy", w.try(tokens.ActDeliver, deed, 7))
 	}
 	w.do(w.bob, anvil.Feel(deed.Address, anvil.Calm))

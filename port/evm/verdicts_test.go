@@ -30,11 +30,13 @@ func (w *world) busyWithout(act tokens.Act, token evm.Token, signatures ...strin
 	for _, signature := range signatures {
 		for _, sentence := range []string{"paused", ""} {
 			w.do(w.bob, anvil.Gag(token.Address, signature, sentence))
+			w.starves = sentence == ""
 			if got := w.answers(w.Connector, w.page(w.try(act, token, 7))); len(got) != 1 || got[0].State != port.Busy {
 				w.Errorf("while %s fails with %q, a try is answered %+v", signature, sentence, got)
 			}
 		}
 	}
+	w.starves = false
 }
 
 func TestOutsideNoSilenceOfACoinIsAVerdict(t *testing.T) {

@@ -34,6 +34,8 @@ type world struct {
 	alice, bob, authority, carrier *chain.Account
 	drawn                          uint64
 	supply                         map[string]int64
+	// starves is set while a test has tries run out of gas.
+	starves bool
 }
 
 func newWorld(t *testing.T) *world {
@@ -79,6 +81,7 @@ func (w *world) do(account *chain.Account, messages ...chain.Message) {
 }
 
 func (w *world) behave(habit anvil.Habit, data ...byte) {
+	w.starves = habit == anvil.BurnsGas
 	w.do(w.bob, anvil.Behave(w.unruly.Address, habit, w.place.Address, data))
 }
 
@@ -165,7 +168,8 @@ func (w *world) answers(witness *evm.Connector, page connector.Page) (got []port
 	for until := time.Now().Add(2 * time.Minute); len(got) == 0 && time.Now().Before(until); {
 		var err error
 		got, err = witness.Carry(w.Context(), page)
-		if !errors.Is(err, connector.ErrOwnFailure) {
+		// A try that has run out of gas is answered as busy, with an error for the operator.
+		if !w.starves || !errors.Is(err, connector.ErrOwnFailure) {
 			check(err)
 		}
 	}

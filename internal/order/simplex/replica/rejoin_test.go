@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 func TestRestartedLeaderKeepsLeading(t *testing.T) {
@@ -20,18 +22,23 @@ func TestRestartedLeaderKeepsLeading(t *testing.T) {
 }
 
 func TestWipedValidatorAbstainsWhereverItMayHaveVoted(t *testing.T) {
-	play(t, settledWorld(1), func(w *world) {
-		n, tip := w.seats[3], w.seats[3].replica.finalized.slot
-		w.forget(n)
-		n.kill()
-		n.disk = newDisk()
-		n.start()
-		w.run(time.Second)
-		w.order()
-		if first := w.votes[n][0]; first.slot != tip+3+2*mostAhead {
-			t.Errorf("with the tip at slot %d, its first vote was in slot %d", tip, first.slot)
-		}
-	})
+	for format, slots := range map[uint32]uint64{uint32(rule.OpenSlots) - 1: 2, limits.Format: 2 + 2*mostAhead} {
+		w := newWorld(1)
+		w.format = format
+		settled()(w)
+		play(t, w, func(w *world) {
+			n, tip := w.seats[3], w.seats[3].replica.finalized.slot
+			w.forget(n)
+			n.kill()
+			n.disk = newDisk()
+			n.start()
+			w.run(time.Second)
+			w.order()
+			if first := w.votes[n][0]; first.slot != tip+slots+1 {
+				t.Errorf("in format %d, with the tip at slot %d, its first vote was in slot %d", format, tip, first.slot)
+			}
+		})
+	}
 }
 
 // The ledger is idle. If all start together, each resumes at once, and nobody else has a reason to ask for blocks.

@@ -74,6 +74,8 @@ type node struct {
 	rivals []*wire.Certificate
 	// lossy says that a cut has lost some of its blocks, or those that its old validators went on to make.
 	lossy bool
+	// latecomer says that it is no founder.
+	latecomer bool
 	// expels says that its operators have expelled a peer in order to open.
 	expels bool
 	records
@@ -184,6 +186,7 @@ func (w *world) found() {
 	}
 	for _, l := range must(testbed.New(config))[:honest] {
 		n := &node{name: l.Name, replica: &replica{Ledger: l}, deaf: map[*node]int{}, expelled: map[*node]int{}}
+		n.latecomer = config.Ledgers[len(w.nodes)].Latecomer
 		n.records, w.nodes = newRecords(), append(w.nodes, n)
 		w.execute(n, n.replica, &wire.Payload{})
 		if w.Ports {

@@ -86,7 +86,10 @@ func (w *world) judge() error {
 				case e.GetName() != request.SplitEvent:
 				case isOfAPort(e) && !n.lossy:
 					return fmt.Errorf("%s has lost nothing, yet its port names a split: %v", n.name, e)
-				case !isOfAPort(e) && w.dealOf(e.Id) != "":
+				case isOfAPort(e):
+				case w.dealOf(e.Id) == "":
+					return fmt.Errorf("%s names a split of what is no deal: %v", n.name, e)
+				default:
 					var named struct {
 						Dropper string `json:"dropped_by"`
 						Says    string `json:"says"`
@@ -109,10 +112,12 @@ func (w *world) judge() error {
 				split[d.id] = append(split[d.id], d.parts[0].at)
 			}
 			droppers[d.id] = slices.Concat(droppers[d.id], outcome.DroppedBy, outcome.Standing.GetDroppedBy())
-			// A firing's id grows old within the retention. The root can then only refuse to call its commit applied.
+			// A firing's id grows old within the retention. The root can then only refuse to call its commit applied, and
+			// the ledger that has lost it must name a period that it could not list.
 			doubted := d.timer != nil && outcome.Brief && outcome.Status == wire.Status_STATUS_COMMITTED && !outcome.Applied
 			for _, p := range d.parts {
-				if doubted && p.at.lossy && p.runs(states[p.at]) == "" {
+				if doubted && p.at.lossy && len(p.at.View().Cut.GetUnlisted()) > 0 && p.runs(states[p.at]) == "" {
+					w.tally["old firings that only a period names"]++
 					split[d.id], droppers[d.id] = append(split[d.id], d.parts[0].at), append(droppers[d.id], p.at.name)
 				}
 			}

@@ -173,7 +173,8 @@ func (w *world) judgeTimer(d *deal, states map[*node]map[string]string, ended bo
 		return kept(func(leaf ledger.Leaf) bool { return leaf.GetEvent().GetName() == event && leaf.GetEvent().Id == id })
 	}
 	// A deal with a ledger that has yet to be registered is rejected for good, as a client's would be.
-	ended = ended || kept(func(leaf ledger.Leaf) bool {
+	hasLatecomer := slices.ContainsFunc(d.parts, func(p *part) bool { return p.at.latecomer })
+	ended = ended || hasLatecomer && kept(func(leaf ledger.Leaf) bool {
 		o := leaf.GetOutcome()
 		return o.GetFiring().GetName() == d.id && o.Firing.Rejection != "" && o.Fault.GetCause() == string(reason.Unregistered)
 	})
