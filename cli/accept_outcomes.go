@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"regexp"
 	"slices"
@@ -46,29 +47,43 @@ var (
 	printedOutcome = regexp.MustCompile(`^\d+  (\S+)  ([a-z]+)( \(dry run\))?`)
 )
 
+// readRejections also reads the reports that batch has set aside for those that are named.
 func readRejections(paths []string) (rejections, error) {
-	found := rejections{}
-	for _, path := range paths {
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		text = bytes.TrimPrefix(text, []byte("\ufeff"))
-		switch trimmed := bytes.TrimSpace(text); {
-		case len(trimmed) == 0:
-			err = errors.New("it is empty")
-		case trimmed[0] == '{':
-			err = found.readJSON(text)
-		case printedOutcome.Match(text):
-			err = found.readPrinted(text)
-		default:
-			err = found.readCSV(text)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+	all := rejections{}
+	for _, named := range paths {
+		earlier, unlisted := earlierReports(named)
+		for _, path := range append(earlier, named) {
+			found, err := readFileOfOutcomes(path)
+			if err := cmp.Or(err, unlisted); err != nil {
+				return nil, err
+			}
+			maps.Copy(all, found)
 		}
 	}
-	return found, nil
+	return all, nil
+}
+
+func readFileOfOutcomes(path string) (rejections, error) {
+	found := rejections{}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return found, err
+	}
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	switch trimmed := bytes.TrimSpace(text); {
+	case len(trimmed) == 0:
+		err = errors.New("it is empty")
+	case trimmed[0] == '{':
+		err = found.readJSON(text)
+	case printedOutcome.Match(text):
+		err = found.readPrinted(text)
+	default:
+		err = found.readCSV(text)
+	}
+	if err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return found, err
 }
 
 func (r rejections) add(root string, outcome view.Outcome) error {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,7 +17,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/batch"
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/view"
@@ -159,6 +157,7 @@ func (b *batchFlags) run(ctx context.Context, s *session, file *batch.File) (err
 	if b.csvFile == "" || b.csvFile == "-" {
 		err = send(s.out)
 	} else {
+		defer dropRepeatedReports(b.csvFile)
 		err = writeWhole(b.csvFile, send)
 	}
 	if err != nil {
@@ -171,27 +170,6 @@ var (
 	reportColumns = []string{"line", "id", "outcome", "repeat", "applied", "height", "code", "reason", "result"}
 	dryRunColumns = append(slices.Clone(reportColumns), "dry_run")
 )
-
-// removeReport removes the outcomes of an earlier run, which would pass for those of this one if it failed or was killed. Any
-// other file is kept, since it may be the file of calls, whichever way that is being read. A dry run keeps real outcomes too.
-func removeReport(path string, dryRun bool) error {
-	info, err := os.Lstat(path)
-	if path == "-" || err != nil || !info.Mode().IsRegular() {
-		return nil //nolint:nilerr // If the path is unusable, that is reported when it is written.
-	}
-	begins, err := beginning(path)
-	if len(begins) == 0 {
-		return err
-	}
-	switch header := firstRow(begins); {
-	case slices.Equal(header, dryRunColumns):
-	case !slices.Equal(header, reportColumns):
-		return fmt.Errorf("--csv would replace %s, which is not a file of outcomes: name another file", path)
-	case dryRun:
-		return fmt.Errorf("--csv would replace the real outcomes in %s with those of a dry run: name another file", path)
-	}
-	return errors.Join(os.Remove(path), durable.SyncDir(filepath.Dir(path)))
-}
 
 func (b *batchFlags) read(s *session, path string, stdin io.Reader) (*batch.File, error) {
 	if b.sender.Parallel < 1 {

@@ -14,6 +14,7 @@ import (
 	"harbourline.example/calltree/internal/ops/jsonl"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
 )
 
 var deliveryParameters = []string{"until", "patience_ms", "receipt"}
@@ -275,5 +276,6 @@ func (g *gateway) openReceipt(r *request, text []byte) ([]view.Entry, error) {
 	if len(shown) == 0 {
 		return nil, invalid("the receipt is genuine, but is of no outcome or event")
 	}
-	return shown, nil
+	// A ledger whose machines were put back has had no cut, and finds out only by being shown a block that it lacks.
+	return shown, g.Client.Show(r.ctx, given.Ledger, []*wire.Certificate{given.Certificate})
 }
