@@ -13,16 +13,48 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// placeAgain adds to a repair the lost orders of a saved audit, but for those that the repair ends otherwise. It returns how many
-// do not fit into one proposal.
-func placeAgain(repair *wire.PortRepair, ledger, path string) (left int, _ error) {
+// framing is what a field of a repair takes besides its value.
+const framing = 4
+
+func readAudit(path, ledger, name string) (audit auditView, _ error) {
 	text, err := config.ReadText(path)
+	if err != nil {
+		return audit, err
+	}
+	if err := json.Unmarshal(text, &audit); err != nil || audit.Port != ledger+"/"+name {
+		return audit, fmt.Errorf("%s is not what `port audit %s/%s --json` prints", path, ledger, name)
+	}
+	return audit, nil
+}
+
+// enterForgotten adds to a repair the forgotten orders of a saved audit. It returns how many do not fit into one proposal.
+func enterForgotten(repair *wire.PortRepair, ledger, path string) (left int, _ error) {
+	audit, err := readAudit(path, ledger, repair.Port)
 	if err != nil {
 		return 0, err
 	}
-	var audit auditView
-	if err := json.Unmarshal(text, &audit); err != nil || audit.Port != ledger+"/"+repair.Port {
-		return 0, fmt.Errorf("%s is not what `port audit %s/%s --json` prints", path, ledger, repair.Port)
+	findings := slices.DeleteFunc(audit.Findings, func(f findingView) bool { return f.Kind != connector.Forgotten })
+	if len(findings) == 0 {
+		return 0, fmt.Errorf("%s names no forgotten order", path)
+	}
+	room := limits.SourceBytes - repair.SizeVT()
+	for i, f := range findings {
+		order := &wire.ForgottenOrder{Id: f.ID[:], Root: f.Root, Signers: f.Signers, Call: f.Deal}
+		room -= framing + order.SizeVT()
+		if room < 0 {
+			return len(findings) - i, nil
+		}
+		repair.Forgotten = append(repair.Forgotten, order)
+	}
+	return 0, nil
+}
+
+// placeAgain adds to a repair the lost orders of a saved audit, but for those that the repair ends otherwise. It returns how many
+// do not fit into one proposal.
+func placeAgain(repair *wire.PortRepair, ledger, path string) (left int, _ error) {
+	audit, err := readAudit(path, ledger, repair.Port)
+	if err != nil {
+		return 0, err
 	}
 	ended := map[port.ID]bool{}
 	for _, order := range repair.Orders {
@@ -41,7 +73,6 @@ func placeAgain(repair *wire.PortRepair, ledger, path string) (left int, _ error
 	if len(findings) == 0 {
 		return 0, fmt.Errorf("%s names no lost order to place again", path)
 	}
-	const framing = 4
 	room := limits.SourceBytes - repair.SizeVT()
 	for i, lost := range findings {
 		terms, err := hex.DecodeString(lost.TermsHex)

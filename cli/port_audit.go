@@ -84,6 +84,10 @@ func (s *session) printAudit(name string, audit *connector.Audit) {
 		fmt.Fprintln(s.out, "If the lost commits cannot be recovered, save this audit with --json. "+
 			"`propose port-repair --again FILE` then has the lost orders carried out again, and --write-off ID gives one up.")
 	}
+	if slices.ContainsFunc(audit.Findings, isForgotten) {
+		fmt.Fprintln(s.out, "Save this audit with --json. "+
+			"`propose port-repair --forgotten FILE` then enters the forgotten orders, and keeps their deals from running again.")
+	}
 	if rest := audit.Unnamed(); rest != (port.Tally{}) {
 		fmt.Fprintf(s.out, "If that cannot be put right, `propose port-repair --lost=%d:%d` accepts the difference that has no ids.\n",
 			rest.Count, rest.Sum)
@@ -97,12 +101,21 @@ func (s *session) printAudit(name string, audit *connector.Audit) {
 	}
 }
 
-// lostBy returns the difference of the tallies as a repair takes it, or nothing.
+func isForgotten(f connector.Finding) bool { return f.Kind == connector.Forgotten }
+
+// lostBy returns the difference of the tallies as a repair takes it, or nothing. Accepting the forgotten orders in that way would
+// let their deals be paid again.
 func lostBy(audit *connector.Audit) string {
-	if audit.Booked == audit.Confirmed {
+	booked := audit.Booked
+	for _, finding := range audit.Findings {
+		if isForgotten(finding) {
+			booked = booked.With(finding.Hold.ID)
+		}
+	}
+	if booked == audit.Confirmed {
 		return ""
 	}
-	return fmt.Sprintf("%d:%d", audit.Booked.Count-audit.Confirmed.Count, audit.Booked.Sum-audit.Confirmed.Sum)
+	return fmt.Sprintf("%d:%d", booked.Count-audit.Confirmed.Count, booked.Sum-audit.Confirmed.Sum)
 }
 
 type auditView struct {
@@ -125,10 +138,11 @@ type findingView struct {
 	State string                `json:"state,omitzero"`
 	// HoldLost marks a split whose deal has committed, and which can be placed again like a lost order.
 	HoldLost bool `json:"hold_lost,omitzero"`
-	// Root, Submitter and Deal name the deal of an order that is lost.
-	Root      string `json:"root,omitzero"`
-	Submitter string `json:"submitter,omitzero"`
-	Deal      string `json:"deal,omitzero"`
+	// Root, Submitter and Deal name the deal of an order that is lost or forgotten. A forgotten one has all its Signers too.
+	Root      string   `json:"root,omitzero"`
+	Submitter string   `json:"submitter,omitzero"`
+	Deal      string   `json:"deal,omitzero"`
+	Signers   []string `json:"signers,omitzero"`
 	// Terms that are not JSON are in TermsHex. So are those of a lost order, since printing JSON may change its bytes.
 	Terms    json.RawMessage `json:"terms,omitzero"`
 	TermsHex string          `json:"terms_hex,omitzero"`
@@ -151,6 +165,9 @@ func viewAudit(name string, audit *connector.Audit) auditView {
 		if booked := finding.Booked; booked != nil {
 			shown.Root, shown.Submitter, shown.Deal = booked.Root, booked.Submitter, booked.ID
 			shown.TermsHex = hex.EncodeToString(booked.Terms)
+		}
+		if call := finding.Call; call != nil {
+			shown.Root, shown.Submitter, shown.Deal, shown.Signers = call.Root, call.Signers[0], call.ID, call.Signers
 		}
 		view.Findings = append(view.Findings, shown)
 	}

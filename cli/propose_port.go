@@ -91,7 +91,7 @@ func (app App) proposePort() *cobra.Command {
 type portRepair struct {
 	confirms, cancels, writeOff []string
 	instruction                 []byte
-	lost, again                 string
+	lost, again, forgotten      string
 	resume                      bool
 }
 
@@ -106,7 +106,10 @@ func (app App) proposePortRepair() *cobra.Command {
 			}
 			repair, err := r.message(args[0])
 			left := 0
-			if err == nil && r.again != "" {
+			if err == nil && r.forgotten != "" {
+				left, err = enterForgotten(repair, now.Ledger, r.forgotten)
+			}
+			if err == nil && left == 0 && r.again != "" {
 				left, err = placeAgain(repair, now.Ledger, r.again)
 			}
 			if err == nil {
@@ -126,6 +129,7 @@ func (app App) proposePortRepair() *cobra.Command {
 	flags.StringSliceVar(&r.cancels, "cancel", nil, "cancel these `holds`, which are named in the same way")
 	flags.StringSliceVar(&r.writeOff, "write-off", nil, "the `ids` of splits, endings or lost orders that will never be carried out")
 	flags.StringVar(&r.again, "again", "", "carry out again the lost orders in this `file`, which port audit --json has printed")
+	flags.StringVar(&r.forgotten, "forgotten", "", "enter the orders in such a `file` that a cut has lost, and split their deals")
 	flags.BytesHexVar(&r.instruction, "instruct", nil, "an instruction to the outside end of the port, in `hexadecimal`")
 	flags.StringVar(&r.lost, "lost", "", "accept that the outside system has lost the confirms with this `COUNT:SUM`, in decimal")
 	flags.BoolVar(&r.resume, "resume", false, "let a stopped port take deals again without an audit")
@@ -223,6 +227,13 @@ func describePortRepair(t table, repair *wire.PortRepair) {
 	}
 	for _, id := range repair.WriteOff {
 		t.row("  WRITE OFF", fmt.Sprintf("%x; its deal stays split, and the outside system keeps whatever it holds for it", id))
+	}
+	for _, order := range repair.Forgotten {
+		deal := "no deal is named, so nothing keeps that from being paid again"
+		if order.Root != "" {
+			deal = fmt.Sprintf("the call %q of %q on %q is split, and never runs again", order.Call, order.Signers, order.Root)
+		}
+		t.row("  ENTER AS BOOKED", fmt.Sprintf("%x; %s", order.Id, deal))
 	}
 	if lost := repair.Lost; lost != nil {
 		t.row("  ACCEPT THE LOSS", fmt.Sprintf("of %d booked confirms with the sum %d; no deal that may be among them "+

@@ -11,6 +11,7 @@ resume its port, and two rival cuts gave a log the same numbers.
 | A deposit shows that a port's term had gone | Take away that one witness or caller, or suspend the port | Suspend it. The lost block may also have added witnesses, and without them a few would make a quorum. A port with no callers left would stop being a passage |
 | Whether a reopening switches them on | Yes, or each keeps its own step | Each keeps its step: an audit, a renewal, a release. Operators cannot know which staff keys were revoked or which loans were repaid, and no member can read while the ledger is closed |
 | A timer whose firing some peer may have | Wait for `propose reconciled`, as an id with no date does, or treat its due time as its date | Both. No member looks for a firing on the peer, so a reconciliation says nothing of one |
+| A lost call that runs again after `propose reconciled`, and would set a timer that has fired on an unheard peer | Hold the timer in doubt, or refuse the call | Refuse it, unless its id is a new UUIDv7. A held timer would leave a new loan that never matures, with nobody told. The due time proves nothing, since it may count from the call |
 | A log's numbers after a cut | Add 10^12, or go to a place in the cut's range that its digest chooses | The place, as for versions. The last twelve digits no longer count without a gap, and the event's `after` links the entries |
 | A report from before a cut | Count it, or have it sign the cut | It signs the cut, as a call does |
 
@@ -26,9 +27,6 @@ resume its port, and two rival cuts gave a log the same numbers.
   yet to be registered. The second had been set afresh after a cut, and removed only by old validators that ran on.
 
 ## What is not covered
-
-A timer that is set again after a cut, by a lost call that members have reconciled, has the id of the first. If its firing committed only on a
-peer that is never heard again, it fires again. That is the risk of any call that is run again after `propose reconciled`.
 
 A participant may lose a firing from before its root's retention of ids. The root then no longer calls that firing applied, but cannot name
 the ledger or emit a split, as for any old id. Seed 1035 of the search shows that.

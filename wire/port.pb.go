@@ -264,7 +264,9 @@ type PortRepair struct {
 	Resume bool `protobuf:"varint,4,opt,name=resume,proto3" json:"resume,omitempty"`
 	// Is taken from the port's tally, modulo 2^64, to accept that the outside system has lost those confirms. No order that may be
 	// among them is called booked any more.
-	Lost          *PortTally `protobuf:"bytes,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost *PortTally `protobuf:"bytes,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Are added to the tally. Their deals are split, and never run again.
+	Forgotten     []*ForgottenOrder `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +336,83 @@ func (x *PortRepair) GetLost() *PortTally {
 	return nil
 }
 
+func (x *PortRepair) GetForgotten() []*ForgottenOrder {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
+// ForgottenOrder is one that the outside system has confirmed, and whose block a cut has lost.
+type ForgottenOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Its deal. These are empty if its terms do not say.
+	Root          string   `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	Signers       []string `protobuf:"bytes,3,rep,name=signers,proto3" json:"signers,omitempty"`
+	Call          string   `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgottenOrder) Reset() {
+	*x = ForgottenOrder{}
+	mi := &file_calltree_v1_port_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgottenOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgottenOrder) ProtoMessage() {}
+
+func (x *ForgottenOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_port_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgottenOrder.ProtoReflect.Descriptor instead.
+func (*ForgottenOrder) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ForgottenOrder) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *ForgottenOrder) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *ForgottenOrder) GetSigners() []string {
+	if x != nil {
+		return x.Signers
+	}
+	return nil
+}
+
+func (x *ForgottenOrder) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
 // PortOrder has the fields of port.Order.
 type PortOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -346,7 +425,7 @@ type PortOrder struct {
 
 func (x *PortOrder) Reset() {
 	*x = PortOrder{}
-	mi := &file_calltree_v1_port_proto_msgTypes[2]
+	mi := &file_calltree_v1_port_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +437,7 @@ func (x *PortOrder) String() string {
 func (*PortOrder) ProtoMessage() {}
 
 func (x *PortOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_port_proto_msgTypes[2]
+	mi := &file_calltree_v1_port_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +450,7 @@ func (x *PortOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortOrder.ProtoReflect.Descriptor instead.
 func (*PortOrder) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_port_proto_rawDescGZIP(), []int{2}
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PortOrder) GetVerb() uint32 {
@@ -406,7 +485,7 @@ type PortTally struct {
 
 func (x *PortTally) Reset() {
 	*x = PortTally{}
-	mi := &file_calltree_v1_port_proto_msgTypes[3]
+	mi := &file_calltree_v1_port_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +497,7 @@ func (x *PortTally) String() string {
 func (*PortTally) ProtoMessage() {}
 
 func (x *PortTally) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_port_proto_msgTypes[3]
+	mi := &file_calltree_v1_port_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +510,7 @@ func (x *PortTally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortTally.ProtoReflect.Descriptor instead.
 func (*PortTally) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_port_proto_rawDescGZIP(), []int{3}
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PortTally) GetCount() uint64 {
@@ -466,7 +545,7 @@ type PortQuery struct {
 
 func (x *PortQuery) Reset() {
 	*x = PortQuery{}
-	mi := &file_calltree_v1_port_proto_msgTypes[4]
+	mi := &file_calltree_v1_port_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +557,7 @@ func (x *PortQuery) String() string {
 func (*PortQuery) ProtoMessage() {}
 
 func (x *PortQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_port_proto_msgTypes[4]
+	mi := &file_calltree_v1_port_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +570,7 @@ func (x *PortQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortQuery.ProtoReflect.Descriptor instead.
 func (*PortQuery) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_port_proto_rawDescGZIP(), []int{4}
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PortQuery) GetPort() string {
@@ -584,7 +663,7 @@ type PortReport struct {
 
 func (x *PortReport) Reset() {
 	*x = PortReport{}
-	mi := &file_calltree_v1_port_proto_msgTypes[5]
+	mi := &file_calltree_v1_port_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +675,7 @@ func (x *PortReport) String() string {
 func (*PortReport) ProtoMessage() {}
 
 func (x *PortReport) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_port_proto_msgTypes[5]
+	mi := &file_calltree_v1_port_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +688,7 @@ func (x *PortReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortReport.ProtoReflect.Descriptor instead.
 func (*PortReport) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_port_proto_rawDescGZIP(), []int{5}
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PortReport) GetAnswers() []*PortAnswer {
@@ -662,7 +741,7 @@ type PortAnswer struct {
 
 func (x *PortAnswer) Reset() {
 	*x = PortAnswer{}
-	mi := &file_calltree_v1_port_proto_msgTypes[6]
+	mi := &file_calltree_v1_port_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +753,7 @@ func (x *PortAnswer) String() string {
 func (*PortAnswer) ProtoMessage() {}
 
 func (x *PortAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_port_proto_msgTypes[6]
+	mi := &file_calltree_v1_port_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +766,7 @@ func (x *PortAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortAnswer.ProtoReflect.Descriptor instead.
 func (*PortAnswer) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_port_proto_rawDescGZIP(), []int{6}
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PortAnswer) GetId() []byte {
@@ -748,7 +827,7 @@ type PortAudit struct {
 
 func (x *PortAudit) Reset() {
 	*x = PortAudit{}
-	mi := &file_calltree_v1_port_proto_msgTypes[7]
+	mi := &file_calltree_v1_port_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +839,7 @@ func (x *PortAudit) String() string {
 func (*PortAudit) ProtoMessage() {}
 
 func (x *PortAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_port_proto_msgTypes[7]
+	mi := &file_calltree_v1_port_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +852,7 @@ func (x *PortAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortAudit.ProtoReflect.Descriptor instead.
 func (*PortAudit) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_port_proto_rawDescGZIP(), []int{7}
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PortAudit) GetReview() uint64 {
@@ -814,7 +893,7 @@ type BookingQuery struct {
 
 func (x *BookingQuery) Reset() {
 	*x = BookingQuery{}
-	mi := &file_calltree_v1_port_proto_msgTypes[8]
+	mi := &file_calltree_v1_port_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +905,7 @@ func (x *BookingQuery) String() string {
 func (*BookingQuery) ProtoMessage() {}
 
 func (x *BookingQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_port_proto_msgTypes[8]
+	mi := &file_calltree_v1_port_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +918,7 @@ func (x *BookingQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookingQuery.ProtoReflect.Descriptor instead.
 func (*BookingQuery) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_port_proto_rawDescGZIP(), []int{8}
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BookingQuery) GetIds() [][]byte {
@@ -865,7 +944,7 @@ type PortReply struct {
 
 func (x *PortReply) Reset() {
 	*x = PortReply{}
-	mi := &file_calltree_v1_port_proto_msgTypes[9]
+	mi := &file_calltree_v1_port_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +956,7 @@ func (x *PortReply) String() string {
 func (*PortReply) ProtoMessage() {}
 
 func (x *PortReply) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_port_proto_msgTypes[9]
+	mi := &file_calltree_v1_port_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +969,7 @@ func (x *PortReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortReply.ProtoReflect.Descriptor instead.
 func (*PortReply) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_port_proto_rawDescGZIP(), []int{9}
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PortReply) GetStatus() *PortStatus {
@@ -963,7 +1042,7 @@ type PortStatus struct {
 
 func (x *PortStatus) Reset() {
 	*x = PortStatus{}
-	mi := &file_calltree_v1_port_proto_msgTypes[10]
+	mi := &file_calltree_v1_port_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1054,7 @@ func (x *PortStatus) String() string {
 func (*PortStatus) ProtoMessage() {}
 
 func (x *PortStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_port_proto_msgTypes[10]
+	mi := &file_calltree_v1_port_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1067,7 @@ func (x *PortStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortStatus.ProtoReflect.Descriptor instead.
 func (*PortStatus) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_port_proto_rawDescGZIP(), []int{10}
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PortStatus) GetPort() *Port {
@@ -1117,7 +1196,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_calltree_v1_port_proto_msgTypes[11]
+	mi := &file_calltree_v1_port_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1208,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_port_proto_msgTypes[11]
+	mi := &file_calltree_v1_port_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1221,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_port_proto_rawDescGZIP(), []int{11}
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenOrder) GetOrder() *PortOrder {
@@ -1218,14 +1297,20 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"openOrders\x12\x16\n" +
 	"\x06closed\x18\b \x01(\bR\x06closed\x12\x1d\n" +
 	"\n" +
-	"dry_result\x18\t \x01(\fR\tdryResult\"\xb1\x01\n" +
+	"dry_result\x18\t \x01(\fR\tdryResult\"\xec\x01\n" +
 	"\n" +
 	"PortRepair\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12.\n" +
 	"\x06orders\x18\x02 \x03(\v2\x16.calltree.v1.PortOrderR\x06orders\x12\x1b\n" +
 	"\twrite_off\x18\x03 \x03(\fR\bwriteOff\x12\x16\n" +
 	"\x06resume\x18\x04 \x01(\bR\x06resume\x12*\n" +
-	"\x04lost\x18\x05 \x01(\v2\x16.calltree.v1.PortTallyR\x04lost\"E\n" +
+	"\x04lost\x18\x05 \x01(\v2\x16.calltree.v1.PortTallyR\x04lost\x129\n" +
+	"\tforgotten\x18\x06 \x03(\v2\x1b.calltree.v1.ForgottenOrderR\tforgotten\"b\n" +
+	"\x0eForgottenOrder\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\tR\x04root\x12\x18\n" +
+	"\asigners\x18\x03 \x03(\tR\asigners\x12\x12\n" +
+	"\x04call\x18\x04 \x01(\tR\x04call\"E\n" +
 	"\tPortOrder\x12\x12\n" +
 	"\x04verb\x18\x01 \x01(\rR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1322,42 +1407,44 @@ func file_calltree_v1_port_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_v1_port_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_calltree_v1_port_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_calltree_v1_port_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_calltree_v1_port_proto_goTypes = []any{
-	(Booking)(0),         // 0: calltree.v1.Booking
-	(PortStop)(0),        // 1: calltree.v1.PortStop
-	(*Port)(nil),         // 2: calltree.v1.Port
-	(*PortRepair)(nil),   // 3: calltree.v1.PortRepair
-	(*PortOrder)(nil),    // 4: calltree.v1.PortOrder
-	(*PortTally)(nil),    // 5: calltree.v1.PortTally
-	(*PortQuery)(nil),    // 6: calltree.v1.PortQuery
-	(*PortReport)(nil),   // 7: calltree.v1.PortReport
-	(*PortAnswer)(nil),   // 8: calltree.v1.PortAnswer
-	(*PortAudit)(nil),    // 9: calltree.v1.PortAudit
-	(*BookingQuery)(nil), // 10: calltree.v1.BookingQuery
-	(*PortReply)(nil),    // 11: calltree.v1.PortReply
-	(*PortStatus)(nil),   // 12: calltree.v1.PortStatus
-	(*OpenOrder)(nil),    // 13: calltree.v1.OpenOrder
+	(Booking)(0),           // 0: calltree.v1.Booking
+	(PortStop)(0),          // 1: calltree.v1.PortStop
+	(*Port)(nil),           // 2: calltree.v1.Port
+	(*PortRepair)(nil),     // 3: calltree.v1.PortRepair
+	(*ForgottenOrder)(nil), // 4: calltree.v1.ForgottenOrder
+	(*PortOrder)(nil),      // 5: calltree.v1.PortOrder
+	(*PortTally)(nil),      // 6: calltree.v1.PortTally
+	(*PortQuery)(nil),      // 7: calltree.v1.PortQuery
+	(*PortReport)(nil),     // 8: calltree.v1.PortReport
+	(*PortAnswer)(nil),     // 9: calltree.v1.PortAnswer
+	(*PortAudit)(nil),      // 10: calltree.v1.PortAudit
+	(*BookingQuery)(nil),   // 11: calltree.v1.BookingQuery
+	(*PortReply)(nil),      // 12: calltree.v1.PortReply
+	(*PortStatus)(nil),     // 13: calltree.v1.PortStatus
+	(*OpenOrder)(nil),      // 14: calltree.v1.OpenOrder
 }
 var file_calltree_v1_port_proto_depIdxs = []int32{
-	4,  // 0: calltree.v1.PortRepair.orders:type_name -> calltree.v1.PortOrder
-	5,  // 1: calltree.v1.PortRepair.lost:type_name -> calltree.v1.PortTally
-	7,  // 2: calltree.v1.PortQuery.report:type_name -> calltree.v1.PortReport
-	10, // 3: calltree.v1.PortQuery.bookings:type_name -> calltree.v1.BookingQuery
-	8,  // 4: calltree.v1.PortReport.answers:type_name -> calltree.v1.PortAnswer
-	9,  // 5: calltree.v1.PortReport.audit:type_name -> calltree.v1.PortAudit
-	12, // 6: calltree.v1.PortReply.status:type_name -> calltree.v1.PortStatus
-	13, // 7: calltree.v1.PortReply.open:type_name -> calltree.v1.OpenOrder
-	0,  // 8: calltree.v1.PortReply.bookings:type_name -> calltree.v1.Booking
-	2,  // 9: calltree.v1.PortStatus.port:type_name -> calltree.v1.Port
-	5,  // 10: calltree.v1.PortStatus.booked:type_name -> calltree.v1.PortTally
-	1,  // 11: calltree.v1.PortStatus.stop:type_name -> calltree.v1.PortStop
-	4,  // 12: calltree.v1.OpenOrder.order:type_name -> calltree.v1.PortOrder
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 0: calltree.v1.PortRepair.orders:type_name -> calltree.v1.PortOrder
+	6,  // 1: calltree.v1.PortRepair.lost:type_name -> calltree.v1.PortTally
+	4,  // 2: calltree.v1.PortRepair.forgotten:type_name -> calltree.v1.ForgottenOrder
+	8,  // 3: calltree.v1.PortQuery.report:type_name -> calltree.v1.PortReport
+	11, // 4: calltree.v1.PortQuery.bookings:type_name -> calltree.v1.BookingQuery
+	9,  // 5: calltree.v1.PortReport.answers:type_name -> calltree.v1.PortAnswer
+	10, // 6: calltree.v1.PortReport.audit:type_name -> calltree.v1.PortAudit
+	13, // 7: calltree.v1.PortReply.status:type_name -> calltree.v1.PortStatus
+	14, // 8: calltree.v1.PortReply.open:type_name -> calltree.v1.OpenOrder
+	0,  // 9: calltree.v1.PortReply.bookings:type_name -> calltree.v1.Booking
+	2,  // 10: calltree.v1.PortStatus.port:type_name -> calltree.v1.Port
+	6,  // 11: calltree.v1.PortStatus.booked:type_name -> calltree.v1.PortTally
+	1,  // 12: calltree.v1.PortStatus.stop:type_name -> calltree.v1.PortStop
+	5,  // 13: calltree.v1.OpenOrder.order:type_name -> calltree.v1.PortOrder
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_port_proto_init() }
@@ -1365,7 +1452,7 @@ func file_calltree_v1_port_proto_init() {
 	if File_calltree_v1_port_proto != nil {
 		return
 	}
-	file_calltree_v1_port_proto_msgTypes[4].OneofWrappers = []any{
+	file_calltree_v1_port_proto_msgTypes[5].OneofWrappers = []any{
 		(*PortQuery_Report)(nil),
 		(*PortQuery_OpenAfter)(nil),
 		(*PortQuery_Bookings)(nil),
@@ -1376,7 +1463,7 @@ func file_calltree_v1_port_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_port_proto_rawDesc), len(file_calltree_v1_port_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,7 +22,7 @@ func (l *governance) enact(proposal *wire.Proposal) *wire.Fault {
 		defer l.noteRevoked(l.grants())
 		return porting{l.state}.change(change.Port, cmp.Or(l.successors, l.charter.Validators).Scheme)
 	case *wire.Proposal_PortRepair:
-		return porting{l.state}.repair(change.PortRepair)
+		return porting{l.state}.repair(change.PortRepair, l.trees)
 	case *wire.Proposal_HeldTimers:
 		return agenda{l.state}.release(change.HeldTimers)
 	case *wire.Proposal_Settlement:

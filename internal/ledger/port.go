@@ -146,6 +146,8 @@ func (l porting) turnAway(book *orders.Book, s *segment, size int) *wire.Fault {
 		return l.portUnavailable(book, reason.PortClosed)
 	case book.Stopped():
 		return l.portUnavailable(book, reason.PortStopped)
+	case l.wasPaid(book, t):
+		return l.portUnavailable(book, reason.PortPaid)
 	case book.Silent(l.clock):
 		return l.portUnavailable(book, reason.PortSilent)
 	case !t.DryRun && !book.HasRoom(t.Signers[0], size):

@@ -71,7 +71,7 @@ func (l porting) keepScheme() *wire.Fault {
 }
 
 // repair makes all of a repair, or none.
-func (l porting) repair(repair *wire.PortRepair) *wire.Fault {
+func (l porting) repair(repair *wire.PortRepair, deals *trees) *wire.Fault {
 	book := l.port(repair.Port)
 	if book == nil {
 		return l.fault(contract.Invalid, reason.NoPort, l.name, repair.Port)
@@ -79,6 +79,7 @@ func (l porting) repair(repair *wire.PortRepair) *wire.Fault {
 	if fault := l.checkRepair(book, repair); fault != nil {
 		return fault
 	}
+	deals.enterForgotten(book, repair)
 	for _, id := range repair.WriteOff {
 		e, open := book.Find(port.ID(id))
 		if !open {
@@ -140,7 +141,7 @@ func (l porting) checkRepair(book *orders.Book, repair *wire.PortRepair) *wire.F
 			return l.fault(contract.Invalid, reason.OrderInUse, id)
 		}
 	}
-	return nil
+	return l.checkForgotten(book, repair.Forgotten)
 }
 
 // inTheWayOf returns the id that keeps governance from placing an order, if there is one.

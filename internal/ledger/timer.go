@@ -74,6 +74,9 @@ func (h *host) Schedule(name string, atMs int64, method string, args []byte, onR
 		return
 	}
 	on, t := timerHost{h}, h.segment.presence.Tree
+	if peer := (agenda{h.ledger.state}).mayHaveSet(t); peer != "" {
+		h.reject(contract.Unavailable, reason.TimerMayRepeat, h.ledger.name, peer)
+	}
 	switch {
 	case parties != nil:
 	case t.Firing != nil:

@@ -67,6 +67,20 @@ func (a agenda) mayHaveFired(t *timer) bool {
 	})
 }
 
+// mayHaveSet names an unheard peer on which a tree's timers may have fired already, since the tree may be a lost one that is
+// running again. Such a timer's time may differ from the first one's, so it says nothing. A peer that has been heard has listed
+// every firing, and a firing of this ledger's runs only if it is not in doubt.
+func (a agenda) mayHaveSet(t *ledgerpb.Tree) (peer string) {
+	for _, period := range a.l.charter.Cut.GetUnlisted() {
+		dateMs, dated := request.IDDate(t.Id)
+		mayRunAgain := t.Root == a.l.name && t.Firing == nil || t.Root != a.l.name && a.l.streams[t.Root].Cuts > 0
+		if period.Unheard && mayRunAgain && (!dated || dateMs <= period.UntilMs) {
+			return period.Peer
+		}
+	}
+	return ""
+}
+
 // release ends the hold, except on what is kept of it.
 func (a agenda) release(kept *wire.HeldTimers) *wire.Fault {
 	if flaw := request.FlawOfRelease(a.l.charter.HeldTimers, kept); flaw != nil {

@@ -50,6 +50,8 @@ type Finding struct {
 	Text string
 	// Booked is what the ledger has of an order that is Lost.
 	Booked *port.Booked
+	// Call is the terms of an order that is Forgotten, if they name its deal.
+	Call *port.Call
 	// HoldLost marks a Split whose deal has committed, and of which the outside system knows nothing. It can be placed again too.
 	HoldLost bool
 }
@@ -62,6 +64,8 @@ const (
 	Split FindingKind = "split"
 	// Lost is an order that was booked, and that the outside system no longer has as confirmed.
 	Lost FindingKind = "lost"
+	// Forgotten is an order that the outside system has confirmed, and that the ledger has lost in a cut.
+	Forgotten FindingKind = "forgotten"
 	// Orphan is a hold that no order will end.
 	Orphan FindingKind = "orphan"
 	// Problem is what the outside system has found wrong with its own books.
@@ -94,6 +98,9 @@ func (w Witness) audit(ctx context.Context, thorough bool) (*Audit, error) {
 		return nil, err
 	}
 	inquiry := Inquiry{Through: lastDrawn(status), Thorough: thorough}
+	if thorough {
+		inquiry.Gaps = gapsOf(status.Drawn)
+	}
 	for _, o := range open {
 		inquiry.IDs = append(inquiry.IDs, port.ID(o.Order.Id))
 	}
@@ -111,6 +118,9 @@ func (w Witness) audit(ctx context.Context, thorough bool) (*Audit, error) {
 		}
 		audit := compare(status, open, books, drawn)
 		if err := w.excuseWrittenOff(ctx, audit); err != nil {
+			return nil, err
+		}
+		if err := w.nameForgotten(ctx, audit, books.InGaps, inquiry.IDs); err != nil {
 			return nil, err
 		}
 		if len(audit.Findings) == 0 || !began.Before(caughtUp) {

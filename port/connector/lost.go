@@ -29,18 +29,21 @@ func (a *Audit) lacksConfirms(booked port.Tally) bool {
 	return a.Confirmed != booked && a.Confirmed.Count <= booked.Count
 }
 
-// Unnamed returns the difference of the tallies that the findings of the kind Lost do not account for.
+// Unnamed returns the difference of the tallies that the findings of the kinds Lost and Forgotten do not account for.
 func (a *Audit) Unnamed() port.Tally {
 	rest := a.bookedButLost()
 	return port.Tally{Count: rest.Count - a.Confirmed.Count, Sum: rest.Sum - a.Confirmed.Sum}
 }
 
-// bookedButLost is the ledger's tally without the orders that have been named as lost.
+// bookedButLost is the ledger's tally without the orders that have been named as lost, and with those that it has forgotten.
 func (a *Audit) bookedButLost() port.Tally {
 	rest := a.Booked
 	for _, f := range a.Findings {
 		if f.Kind == Lost {
 			rest = rest.Without(f.Hold.ID)
+		}
+		if f.Kind == Forgotten {
+			rest = rest.With(f.Hold.ID)
 		}
 	}
 	return rest

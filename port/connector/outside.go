@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"harbourline.example/calltree/port"
@@ -81,7 +82,15 @@ type Inquiry struct {
 	IDs []port.ID
 	// Thorough asks for every check, however long it takes. Without it, a running total will do for the tally.
 	Thorough bool
+	// Gaps are the stretches of ids before Through that the ledger does not know that it has drawn. Only a thorough inquiry has any.
+	Gaps []Gap
 }
+
+// Gap is the ids above After and below Before.
+type Gap struct{ After, Before port.ID }
+
+// Has reports whether an id lies in it.
+func (g Gap) Has(id port.ID) bool { return g.After.Compare(id) < 0 && id.Compare(g.Before) < 0 }
 
 // Books answers an Inquiry. The system may be carrying orders meanwhile, but all the fields must agree on the state of each id.
 type Books struct {
@@ -91,6 +100,8 @@ type Books struct {
 	States map[port.ID]port.State
 	// Held has every hold that has not ended.
 	Held []Hold
+	// InGaps has the confirmed holds in the inquiry's Gaps. A system that cannot list them leaves them unnamed.
+	InGaps []Hold
 	// Problems are whatever else is wrong, in sentences, such as an escrow that differs from the sum of its holds.
 	Problems []string
 	// LeftOut names the parts of the books that have not been checked. The ledger refuses calls that require one to be reconciled.
@@ -125,6 +136,9 @@ func BooksOf(inquiry Inquiry, holds iter.Seq2[Hold, error]) (Books, error) {
 			books.Held = append(books.Held, hold)
 		case hold.State == port.Confirmed && hold.ID.Compare(inquiry.Through) <= 0:
 			books.Confirmed = books.Confirmed.With(hold.ID)
+			if slices.ContainsFunc(inquiry.Gaps, func(gap Gap) bool { return gap.Has(hold.ID) }) {
+				books.InGaps = append(books.InGaps, hold)
+			}
 		}
 	}
 	return books, nil

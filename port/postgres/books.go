@@ -29,7 +29,7 @@ func (db *Database) Books(ctx context.Context, inquiry connector.Inquiry) (conne
 	err = pgx.BeginTxFunc(ctx, db.pool, snapshot, func(tx pgx.Tx) error {
 		steps := []func(context.Context, pgx.Tx) error{otherPlans("off"), r.readMark, r.readTally, r.readHolds}
 		if inquiry.Thorough {
-			steps = append(steps, otherPlans("default"), r.recount, r.askBank)
+			steps = append(steps, r.readGaps, otherPlans("default"), r.recount, r.askBank)
 		}
 		for _, step := range steps {
 			if err := step(ctx, tx); err != nil {
@@ -111,6 +111,26 @@ func (r *reading) readHolds(ctx context.Context, tx pgx.Tx) error {
 		return err
 	})
 	return err
+}
+
+func (r *reading) readGaps(ctx context.Context, tx pgx.Tx) error {
+	const query = "select id, terms::text from calltree_holds where id > $1 and id < $2 and state = 'confirmed' order by id"
+	for _, gap := range r.Gaps {
+		rows, err := tx.Query(ctx, query, [16]byte(gap.After), [16]byte(gap.Before))
+		if err != nil {
+			return err
+		}
+		var id [16]byte
+		var terms []byte
+		_, err = pgx.ForEachRow(rows, []any{&id, &terms}, func() error {
+			r.books.InGaps = append(r.books.InGaps, connector.Hold{ID: id, State: port.Confirmed, Terms: terms})
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *reading) recount(ctx context.Context, tx pgx.Tx) error {

@@ -11,13 +11,14 @@ var (
 	PortLeftOut     = define("port_left_out", "port %s does not vouch for this asset, which is retired or cannot be audited")
 	PortNeedsFormat = define("port_needs_format", "port %s can be used only if every ledger on the way from the root has format 7")
 	PortFull        = define("port_full", "port %s has as many orders as it can carry")
+	PortPaid        = define("port_paid", "port %s has carried out this call once, in a block that a cut has lost, so it is split")
 	PortBusy        = define("port_busy", "the outside system behind port %s cannot grant this now")
 )
 
 // IsOfPort reports whether a refusal is a port's, and says nothing of that port's ledger.
 func (c Cause) IsOfPort() bool {
 	return slices.Contains([]Cause{
-		PortSilent, PortClosed, PortStopped, PortSuspended, PortLeftOut, PortNeedsFormat, PortFull, PortBusy,
+		PortSilent, PortClosed, PortStopped, PortSuspended, PortLeftOut, PortNeedsFormat, PortFull, PortBusy, PortPaid,
 	}, c)
 }
 
@@ -44,8 +45,9 @@ var (
 		"a port's result for dry runs has at most %s bytes, and is JSON if the port has callers")
 	BadRepair = define("bad_repair",
 		"a repair names each id once, and can order tries, confirms, cancels and one instruction, with terms of at most %s bytes")
-	TooManyPorts   = define("too_many_ports", "a ledger can have %s ports")
-	PortOrContract = define("port_or_contract",
+	OrderNotForgotten = define("order_not_forgotten", "order %s is not one that a cut has lost, or has been entered already")
+	TooManyPorts      = define("too_many_ports", "a ledger can have %s ports")
+	PortOrContract    = define("port_or_contract",
 		"%s can be a contract or a port with callers, and cannot change from one to the other")
 	PortInUse    = define("port_in_use", "port %s has been used, so its place and whether it checks certificates are fixed")
 	PortNeedsBLS = define("port_needs_bls", "the outside system behind port %s can check only BLS certificates")

@@ -2,12 +2,14 @@ package reason
 
 // Why a timer could not be set or removed.
 var (
-	NoTimers      = define("no_timers", "timers need ledger %s to be in format 7")
-	BadTimerName  = define("bad_timer_name", "a timer's name must be 1 to %s bytes of UTF-8 text")
-	BadTimerTime  = define("bad_timer_time", "the time of the timer %s is not between the years 1970 and 9999")
-	TimerTooLarge = define("timer_too_large", "the timer %s may have at most %s bytes of arguments and %s parties")
-	TooManyTimers = define("too_many_timers", "contract %s has its limit of timers, which is %s in all and %s for one submitter")
-	NoTimer       = define("no_timer", "there is no timer %s: it has fired, or was removed, or was never set")
+	NoTimers       = define("no_timers", "timers need ledger %s to be in format 7")
+	BadTimerName   = define("bad_timer_name", "a timer's name must be 1 to %s bytes of UTF-8 text")
+	BadTimerTime   = define("bad_timer_time", "the time of the timer %s is not between the years 1970 and 9999")
+	TimerTooLarge  = define("timer_too_large", "the timer %s may have at most %s bytes of arguments and %s parties")
+	TooManyTimers  = define("too_many_timers", "contract %s has its limit of timers, which is %s in all and %s for one submitter")
+	TimerMayRepeat = define("timer_may_repeat", "ledger %s has not heard %s since its cut, and this call may have set the timer "+
+		"before; if it has not fired there, make the call under a new UUIDv7")
+	NoTimer = define("no_timer", "there is no timer %s: it has fired, or was removed, or was never set")
 )
 
 // Why a timer has not fired.

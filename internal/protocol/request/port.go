@@ -138,7 +138,8 @@ func FlawOfPort(proposed *wire.Port) *Flaw {
 
 // FlawOfRepair returns nil if there is none.
 func FlawOfRepair(repair *wire.PortRepair) *Flaw {
-	if len(repair.Orders)+len(repair.WriteOff) == 0 && !repair.Resume && repair.Lost == nil {
+	named := len(repair.Orders) + len(repair.WriteOff) + len(repair.Forgotten)
+	if named == 0 && !repair.Resume && repair.Lost == nil {
 		return flaw(reason.NoChange)
 	}
 	ids, sound := map[string]bool{}, !slices.ContainsFunc(repair.WriteOff, isNoOrderID)
@@ -150,8 +151,19 @@ func FlawOfRepair(repair *wire.PortRepair) *Flaw {
 		instructs := order.Verb == uint32(port.Instruct) && len(order.Id) == 0
 		ids[string(order.Id)], sound = true, sound && (ends || instructs) && len(order.Terms) <= limits.PortTermsBytes
 	}
-	if !sound || len(ids) < len(repair.Orders)+len(repair.WriteOff) {
+	for _, order := range repair.Forgotten {
+		ids[string(order.Id)], sound = true, sound && !isNoOrderID(order.Id) && namesDealOrNone(order)
+	}
+	if !sound || len(ids) < named {
 		return flaw(reason.BadRepair, limits.PortTermsBytes)
 	}
 	return nil
+}
+
+func namesDealOrNone(order *wire.ForgottenOrder) bool {
+	if len(order.Signers) == 0 {
+		return order.Root == "" && order.Call == ""
+	}
+	return ValidName(order.Root) && ValidID(order.Call) && len(order.Signers) <= limits.Signers && ValidSubmitter(order.Signers[0]) &&
+		!slices.ContainsFunc(order.Signers[1:], func(signer string) bool { return !ValidName(signer) })
 }

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/port.proto.
  */
 export const file_calltree_v1_port: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9wb3J0LnByb3RvEgtjYWxsdHJlZS52MSKyAQoEUG9ydBIMCgRuYW1lGAEgASgJEhEKCXdpdG5lc3NlcxgCIAMoCRIPCgdjYWxsZXJzGAMgAygJEg0KBXBsYWNlGAQgASgMEhsKE2NoZWNrc19jZXJ0aWZpY2F0ZXMYBSABKAgSEwoLcGF0aWVuY2VfbXMYBiABKA0SEwoLb3Blbl9vcmRlcnMYByABKA0SDgoGY2xvc2VkGAggASgIEhIKCmRyeV9yZXN1bHQYCSABKAwiiwEKClBvcnRSZXBhaXISDAoEcG9ydBgBIAEoCRImCgZvcmRlcnMYAiADKAsyFi5jYWxsdHJlZS52MS5Qb3J0T3JkZXISEQoJd3JpdGVfb2ZmGAMgAygMEg4KBnJlc3VtZRgEIAEoCBIkCgRsb3N0GAUgASgLMhYuY2FsbHRyZWUudjEuUG9ydFRhbGx5IjQKCVBvcnRPcmRlchIMCgR2ZXJiGAEgASgNEgoKAmlkGAIgASgMEg0KBXRlcm1zGAMgASgMIicKCVBvcnRUYWxseRINCgVjb3VudBgBIAEoBBILCgNzdW0YAiABKAYiogEKCVBvcnRRdWVyeRIMCgRwb3J0GAEgASgJEikKBnJlcG9ydBgCIAEoCzIXLmNhbGx0cmVlLnYxLlBvcnRSZXBvcnRIABIUCgpvcGVuX2FmdGVyGAMgASgMSAASLQoIYm9va2luZ3MYBCABKAsyGS5jYWxsdHJlZS52MS5Cb29raW5nUXVlcnlIABINCgVicmllZhgFIAEoCEIICgZhY3Rpb24iiQEKClBvcnRSZXBvcnQSKAoHYW5zd2VycxgBIAMoCzIXLmNhbGx0cmVlLnYxLlBvcnRBbnN3ZXISDQoFYWZ0ZXIYAiABKAQSDQoFbGltaXQYAyABKA0SJQoFYXVkaXQYBCABKAsyFi5jYWxsdHJlZS52MS5Qb3J0QXVkaXQSDAoDY3V0GNgBIAEoDCJjCgpQb3J0QW5zd2VyEgoKAmlkGAEgASgMEgwKBHZlcmIYAiABKA0SDQoFc3RhdGUYAyABKA0SDgoGcmVzdWx0GAQgASgMEgwKBGNvZGUYBSABKAkSDgoGcmVhc29uGAYgASgJIlgKCVBvcnRBdWRpdBIOCgZyZXZpZXcYASABKAQSEgoKcmVjb25jaWxlcxgCIAEoCBIQCghsZWZ0X291dBgDIAMoCRIVCgxkb3VidGVkX2Zyb20Y4QEgASgMIhsKDEJvb2tpbmdRdWVyeRILCgNpZHMYASADKAwiogEKCVBvcnRSZXBseRInCgZzdGF0dXMYASABKAsyFy5jYWxsdHJlZS52MS5Qb3J0U3RhdHVzEgwKBG5leHQYAiABKAQSDAoEbW9yZRgDIAEoCBIkCgRvcGVuGAQgAygLMhYuY2FsbHRyZWUudjEuT3Blbk9yZGVyEioKCGJvb2tpbmdzGAUgAygOMhQuY2FsbHRyZWUudjEuQm9va2luZ0ICEAAixQIKClBvcnRTdGF0dXMSHwoEcG9ydBgBIAEoCzIRLmNhbGx0cmVlLnYxLlBvcnQSDQoFZHJhd24YAiADKAwSJgoGYm9va2VkGAMgASgLMhYuY2FsbHRyZWUudjEuUG9ydFRhbGx5EiMKBHN0b3AYBCABKA4yFS5jYWxsdHJlZS52MS5Qb3J0U3RvcBIOCgZyZXZpZXcYBSABKAQSDgoGc2lsZW50GAYgASgIEg0KBXRyaWVzGAcgASgNEgwKBGhlbGQYCCABKA0SDwoHZW5kaW5ncxgJIAEoDRIOCgZzcGxpdHMYCiABKA0SGAoQb2xkZXN0X2VuZGluZ19tcxgLIAEoAxIOCgZ3aW5kb3cYDCABKA0SEAoIaGVhcmRfbXMYDSADKAMSEAoHcmV2b2tlZBi5ASADKAkSDgoFYWdhaW4Y4QEgASgMIp8BCglPcGVuT3JkZXISJQoFb3JkZXIYASABKAsyFi5jYWxsdHJlZS52MS5Qb3J0T3JkZXISDQoFZm91bmQYAiABKA0SDQoFc3BsaXQYCCABKAgSDAoEcm9vdBgDIAEoCRIOCgZzZXJpYWwYBCABKAYSDwoHc2lnbmVycxgFIAMoCRIMCgRjYWxsGAYgASgJEhAKCHNpbmNlX21zGAcgASgDKnMKB0Jvb2tpbmcSFwoTQk9PS0lOR19VTlNQRUNJRklFRBAAEhMKD0JPT0tJTkdfUEVORElORxABEhIKDkJPT0tJTkdfQk9PS0VEEAISEQoNQk9PS0lOR19TUExJVBADEhMKD0JPT0tJTkdfRE9VQlRFRBAEKlQKCFBvcnRTdG9wEhkKFVBPUlRfU1RPUF9VTlNQRUNJRklFRBAAEhEKDVBPUlRfU1RPUF9DVVQQARIaChZQT1JUX1NUT1BfQk9PS1NfRElGRkVSEAJCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
+  fileDesc("ChZjYWxsdHJlZS92MS9wb3J0LnByb3RvEgtjYWxsdHJlZS52MSKyAQoEUG9ydBIMCgRuYW1lGAEgASgJEhEKCXdpdG5lc3NlcxgCIAMoCRIPCgdjYWxsZXJzGAMgAygJEg0KBXBsYWNlGAQgASgMEhsKE2NoZWNrc19jZXJ0aWZpY2F0ZXMYBSABKAgSEwoLcGF0aWVuY2VfbXMYBiABKA0SEwoLb3Blbl9vcmRlcnMYByABKA0SDgoGY2xvc2VkGAggASgIEhIKCmRyeV9yZXN1bHQYCSABKAwiuwEKClBvcnRSZXBhaXISDAoEcG9ydBgBIAEoCRImCgZvcmRlcnMYAiADKAsyFi5jYWxsdHJlZS52MS5Qb3J0T3JkZXISEQoJd3JpdGVfb2ZmGAMgAygMEg4KBnJlc3VtZRgEIAEoCBIkCgRsb3N0GAUgASgLMhYuY2FsbHRyZWUudjEuUG9ydFRhbGx5Ei4KCWZvcmdvdHRlbhgGIAMoCzIbLmNhbGx0cmVlLnYxLkZvcmdvdHRlbk9yZGVyIkkKDkZvcmdvdHRlbk9yZGVyEgoKAmlkGAEgASgMEgwKBHJvb3QYAiABKAkSDwoHc2lnbmVycxgDIAMoCRIMCgRjYWxsGAQgASgJIjQKCVBvcnRPcmRlchIMCgR2ZXJiGAEgASgNEgoKAmlkGAIgASgMEg0KBXRlcm1zGAMgASgMIicKCVBvcnRUYWxseRINCgVjb3VudBgBIAEoBBILCgNzdW0YAiABKAYiogEKCVBvcnRRdWVyeRIMCgRwb3J0GAEgASgJEikKBnJlcG9ydBgCIAEoCzIXLmNhbGx0cmVlLnYxLlBvcnRSZXBvcnRIABIUCgpvcGVuX2FmdGVyGAMgASgMSAASLQoIYm9va2luZ3MYBCABKAsyGS5jYWxsdHJlZS52MS5Cb29raW5nUXVlcnlIABINCgVicmllZhgFIAEoCEIICgZhY3Rpb24iiQEKClBvcnRSZXBvcnQSKAoHYW5zd2VycxgBIAMoCzIXLmNhbGx0cmVlLnYxLlBvcnRBbnN3ZXISDQoFYWZ0ZXIYAiABKAQSDQoFbGltaXQYAyABKA0SJQoFYXVkaXQYBCABKAsyFi5jYWxsdHJlZS52MS5Qb3J0QXVkaXQSDAoDY3V0GNgBIAEoDCJjCgpQb3J0QW5zd2VyEgoKAmlkGAEgASgMEgwKBHZlcmIYAiABKA0SDQoFc3RhdGUYAyABKA0SDgoGcmVzdWx0GAQgASgMEgwKBGNvZGUYBSABKAkSDgoGcmVhc29uGAYgASgJIlgKCVBvcnRBdWRpdBIOCgZyZXZpZXcYASABKAQSEgoKcmVjb25jaWxlcxgCIAEoCBIQCghsZWZ0X291dBgDIAMoCRIVCgxkb3VidGVkX2Zyb20Y4QEgASgMIhsKDEJvb2tpbmdRdWVyeRILCgNpZHMYASADKAwiogEKCVBvcnRSZXBseRInCgZzdGF0dXMYASABKAsyFy5jYWxsdHJlZS52MS5Qb3J0U3RhdHVzEgwKBG5leHQYAiABKAQSDAoEbW9yZRgDIAEoCBIkCgRvcGVuGAQgAygLMhYuY2FsbHRyZWUudjEuT3Blbk9yZGVyEioKCGJvb2tpbmdzGAUgAygOMhQuY2FsbHRyZWUudjEuQm9va2luZ0ICEAAixQIKClBvcnRTdGF0dXMSHwoEcG9ydBgBIAEoCzIRLmNhbGx0cmVlLnYxLlBvcnQSDQoFZHJhd24YAiADKAwSJgoGYm9va2VkGAMgASgLMhYuY2FsbHRyZWUudjEuUG9ydFRhbGx5EiMKBHN0b3AYBCABKA4yFS5jYWxsdHJlZS52MS5Qb3J0U3RvcBIOCgZyZXZpZXcYBSABKAQSDgoGc2lsZW50GAYgASgIEg0KBXRyaWVzGAcgASgNEgwKBGhlbGQYCCABKA0SDwoHZW5kaW5ncxgJIAEoDRIOCgZzcGxpdHMYCiABKA0SGAoQb2xkZXN0X2VuZGluZ19tcxgLIAEoAxIOCgZ3aW5kb3cYDCABKA0SEAoIaGVhcmRfbXMYDSADKAMSEAoHcmV2b2tlZBi5ASADKAkSDgoFYWdhaW4Y4QEgASgMIp8BCglPcGVuT3JkZXISJQoFb3JkZXIYASABKAsyFi5jYWxsdHJlZS52MS5Qb3J0T3JkZXISDQoFZm91bmQYAiABKA0SDQoFc3BsaXQYCCABKAgSDAoEcm9vdBgDIAEoCRIOCgZzZXJpYWwYBCABKAYSDwoHc2lnbmVycxgFIAMoCRIMCgRjYWxsGAYgASgJEhAKCHNpbmNlX21zGAcgASgDKnMKB0Jvb2tpbmcSFwoTQk9PS0lOR19VTlNQRUNJRklFRBAAEhMKD0JPT0tJTkdfUEVORElORxABEhIKDkJPT0tJTkdfQk9PS0VEEAISEQoNQk9PS0lOR19TUExJVBADEhMKD0JPT0tJTkdfRE9VQlRFRBAEKlQKCFBvcnRTdG9wEhkKFVBPUlRfU1RPUF9VTlNQRUNJRklFRBAAEhEKDVBPUlRfU1RPUF9DVVQQARIaChZQT1JUX1NUT1BfQk9PS1NfRElGRkVSEAJCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
 
 /**
  * Port is what governance decides about a port. A proposal opens one, or replaces all of this.
@@ -133,6 +133,13 @@ export type PortRepair = Message<"calltree.v1.PortRepair"> & {
    * @generated from field: calltree.v1.PortTally lost = 5;
    */
   lost?: PortTally | undefined;
+
+  /**
+   * Are added to the tally. Their deals are split, and never run again.
+   *
+   * @generated from field: repeated calltree.v1.ForgottenOrder forgotten = 6;
+   */
+  forgotten: ForgottenOrder[];
 };
 
 /**
@@ -141,6 +148,42 @@ export type PortRepair = Message<"calltree.v1.PortRepair"> & {
  */
 export const PortRepairSchema: GenMessage<PortRepair> = /*@__PURE__*/
   messageDesc(file_calltree_v1_port, 1);
+
+/**
+ * ForgottenOrder is one that the outside system has confirmed, and whose block a cut has lost.
+ *
+ * @generated from message calltree.v1.ForgottenOrder
+ */
+export type ForgottenOrder = Message<"calltree.v1.ForgottenOrder"> & {
+  /**
+   * @generated from field: bytes id = 1;
+   */
+  id: Uint8Array;
+
+  /**
+   * Its deal. These are empty if its terms do not say.
+   *
+   * @generated from field: string root = 2;
+   */
+  root: string;
+
+  /**
+   * @generated from field: repeated string signers = 3;
+   */
+  signers: string[];
+
+  /**
+   * @generated from field: string call = 4;
+   */
+  call: string;
+};
+
+/**
+ * Describes the message calltree.v1.ForgottenOrder.
+ * Use `create(ForgottenOrderSchema)` to create a new message.
+ */
+export const ForgottenOrderSchema: GenMessage<ForgottenOrder> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_port, 2);
 
 /**
  * PortOrder has the fields of port.Order.
@@ -169,7 +212,7 @@ export type PortOrder = Message<"calltree.v1.PortOrder"> & {
  * Use `create(PortOrderSchema)` to create a new message.
  */
 export const PortOrderSchema: GenMessage<PortOrder> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_port, 2);
+  messageDesc(file_calltree_v1_port, 3);
 
 /**
  * PortTally has the fields of port.Tally.
@@ -193,7 +236,7 @@ export type PortTally = Message<"calltree.v1.PortTally"> & {
  * Use `create(PortTallySchema)` to create a new message.
  */
 export const PortTallySchema: GenMessage<PortTally> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_port, 3);
+  messageDesc(file_calltree_v1_port, 4);
 
 /**
  * PortQuery always gets the port's status, if its signer is a witness or an auditor.
@@ -248,7 +291,7 @@ export type PortQuery = Message<"calltree.v1.PortQuery"> & {
  * Use `create(PortQuerySchema)` to create a new message.
  */
 export const PortQuerySchema: GenMessage<PortQuery> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_port, 4);
+  messageDesc(file_calltree_v1_port, 5);
 
 /**
  * PortReport gives a witness's answers, and asks for a page of orders.
@@ -293,7 +336,7 @@ export type PortReport = Message<"calltree.v1.PortReport"> & {
  * Use `create(PortReportSchema)` to create a new message.
  */
 export const PortReportSchema: GenMessage<PortReport> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_port, 5);
+  messageDesc(file_calltree_v1_port, 6);
 
 /**
  * PortAnswer has the fields of port.Answer.
@@ -337,7 +380,7 @@ export type PortAnswer = Message<"calltree.v1.PortAnswer"> & {
  * Use `create(PortAnswerSchema)` to create a new message.
  */
 export const PortAnswerSchema: GenMessage<PortAnswer> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_port, 6);
+  messageDesc(file_calltree_v1_port, 7);
 
 /**
  * PortAudit is what a witness has found by comparing the outside system's books with the ledger's.
@@ -377,7 +420,7 @@ export type PortAudit = Message<"calltree.v1.PortAudit"> & {
  * Use `create(PortAuditSchema)` to create a new message.
  */
 export const PortAuditSchema: GenMessage<PortAudit> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_port, 7);
+  messageDesc(file_calltree_v1_port, 8);
 
 /**
  * BookingQuery asks after the orders that some commits name in their traces.
@@ -396,7 +439,7 @@ export type BookingQuery = Message<"calltree.v1.BookingQuery"> & {
  * Use `create(BookingQuerySchema)` to create a new message.
  */
 export const BookingQuerySchema: GenMessage<BookingQuery> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_port, 8);
+  messageDesc(file_calltree_v1_port, 9);
 
 /**
  * @generated from message calltree.v1.PortReply
@@ -439,7 +482,7 @@ export type PortReply = Message<"calltree.v1.PortReply"> & {
  * Use `create(PortReplySchema)` to create a new message.
  */
 export const PortReplySchema: GenMessage<PortReply> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_port, 9);
+  messageDesc(file_calltree_v1_port, 10);
 
 /**
  * PortStatus is a port as a block has left it.
@@ -550,7 +593,7 @@ export type PortStatus = Message<"calltree.v1.PortStatus"> & {
  * Use `create(PortStatusSchema)` to create a new message.
  */
 export const PortStatusSchema: GenMessage<PortStatus> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_port, 10);
+  messageDesc(file_calltree_v1_port, 11);
 
 /**
  * OpenOrder is an id that the ledger has not finished with.
@@ -612,7 +655,7 @@ export type OpenOrder = Message<"calltree.v1.OpenOrder"> & {
  * Use `create(OpenOrderSchema)` to create a new message.
  */
 export const OpenOrderSchema: GenMessage<OpenOrder> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_port, 11);
+  messageDesc(file_calltree_v1_port, 12);
 
 /**
  * @generated from enum calltree.v1.Booking
