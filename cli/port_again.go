@@ -39,7 +39,7 @@ func enterForgotten(repair *wire.PortRepair, ledger, path string) (left int, _ e
 	}
 	room := limits.SourceBytes - repair.SizeVT()
 	for i, f := range findings {
-		order := &wire.ForgottenOrder{Id: f.ID[:], Root: f.Root, Signers: f.Signers, Call: f.Deal}
+		order := &wire.NamedOrder{Id: f.ID[:], Root: f.Root, Signers: f.Signers, Call: f.Deal}
 		room -= framing + order.SizeVT()
 		if room < 0 {
 			return len(findings) - i, nil
@@ -80,11 +80,44 @@ func placeAgain(repair *wire.PortRepair, ledger, path string) (left int, _ error
 			return 0, fmt.Errorf("%s: the terms of %v are not hexadecimal", path, lost.ID)
 		}
 		order := &wire.PortOrder{Verb: uint32(port.Try), Id: lost.ID[:], Terms: terms}
-		room -= framing + order.SizeVT()
+		deals := dealsOf(port.Booked{Order: lost.ID, Root: lost.Root, Submitter: lost.Submitter, ID: lost.Deal, Parties: lost.Parties})
+		room -= (&wire.PortRepair{Orders: []*wire.PortOrder{order}, Deals: deals}).SizeVT()
 		if room < 0 {
 			return len(findings) - i, nil
 		}
-		repair.Orders = append(repair.Orders, order)
+		repair.Orders, repair.Deals = append(repair.Orders, order), append(repair.Deals, deals...)
 	}
 	return 0, nil
+}
+
+// dealsOf passes over the orders that governance has placed.
+func dealsOf(orders ...port.Booked) (deals []*wire.NamedOrder) {
+	for _, b := range orders {
+		if b.Root != "" {
+			deals = append(deals, &wire.NamedOrder{Id: b.Order[:], Root: b.Root, Signers: []string{b.Submitter}, Call: b.ID, Parties: b.Parties})
+		}
+	}
+	return deals
+}
+
+// nameWrittenOff adds the deals of the booked orders that a repair writes off, so that their parties hear of it.
+func nameWrittenOff(repair *wire.PortRepair, now standing) error {
+	if len(repair.WriteOff) == 0 {
+		return nil
+	}
+	asker, err := now.session.asker()
+	if err != nil {
+		return err
+	}
+	var ids []port.ID
+	for _, id := range repair.WriteOff {
+		ids = append(ids, port.ID(id))
+	}
+	reader := connector.Witness{Ledger: now.session.Client, Signer: asker, Port: now.Ledger + "/" + repair.Port}
+	booked, err := reader.FindBooked(now.ctx, ids)
+	if err != nil {
+		return fmt.Errorf("the deals that are written off must be named, so give --as a witness of the port or an auditor: %w", err)
+	}
+	repair.Deals = dealsOf(booked...)
+	return nil
 }

@@ -143,6 +143,7 @@ type findingView struct {
 	Submitter string   `json:"submitter,omitzero"`
 	Deal      string   `json:"deal,omitzero"`
 	Signers   []string `json:"signers,omitzero"`
+	Parties   []string `json:"parties,omitzero"`
 	// Terms that are not JSON are in TermsHex. So are those of a lost order, since printing JSON may change its bytes.
 	Terms    json.RawMessage `json:"terms,omitzero"`
 	TermsHex string          `json:"terms_hex,omitzero"`
@@ -163,7 +164,7 @@ func viewAudit(name string, audit *connector.Audit) auditView {
 			}
 		}
 		if booked := finding.Booked; booked != nil {
-			shown.Root, shown.Submitter, shown.Deal = booked.Root, booked.Submitter, booked.ID
+			shown.Root, shown.Submitter, shown.Deal, shown.Parties = booked.Root, booked.Submitter, booked.ID, booked.Parties
 			shown.TermsHex = hex.EncodeToString(booked.Terms)
 		}
 		if call := finding.Call; call != nil {

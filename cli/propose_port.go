@@ -105,6 +105,11 @@ func (app App) proposePortRepair() *cobra.Command {
 				return usageError("%s has no port %.80q", now.Ledger, args[0])
 			}
 			repair, err := r.message(args[0])
+			if err == nil {
+				if err := nameWrittenOff(repair, now); err != nil {
+					return err
+				}
+			}
 			left := 0
 			if err == nil && r.forgotten != "" {
 				left, err = enterForgotten(repair, now.Ledger, r.forgotten)
@@ -227,6 +232,9 @@ func describePortRepair(t table, repair *wire.PortRepair) {
 	}
 	for _, id := range repair.WriteOff {
 		t.row("  WRITE OFF", fmt.Sprintf("%x; its deal stays split, and the outside system keeps whatever it holds for it", id))
+	}
+	for _, order := range repair.Deals {
+		t.row("  deal of", fmt.Sprintf("%x is the call %q of %q on %q", order.Id, order.Call, order.Signers, order.Root))
 	}
 	for _, order := range repair.Forgotten {
 		deal := "no deal is named, so nothing keeps that from being paid again"

@@ -15,5 +15,7 @@ type Booked struct {
 	Root      string `json:"root,omitempty"`
 	Submitter string `json:"submitter,omitempty"`
 	ID        string `json:"id,omitempty"`
-	Terms     []byte `json:"terms"`
+	// Parties are its other signers, and a timer's parties.
+	Parties []string `json:"parties,omitempty"`
+	Terms   []byte   `json:"terms"`
 }

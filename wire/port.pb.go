@@ -265,8 +265,10 @@ type PortRepair struct {
 	// Is taken from the port's tally, modulo 2^64, to accept that the outside system has lost those confirms. No order that may be
 	// among them is called booked any more.
 	Lost *PortTally `protobuf:"bytes,5,opt,name=lost,proto3" json:"lost,omitempty"`
-	// Are added to the tally. Their deals are split, and never run again.
-	Forgotten     []*ForgottenOrder `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// Confirms whose blocks a cut has lost. They are added to the tally. Their deals are split, and never run again.
+	Forgotten []*NamedOrder `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// The deals of the booked orders that are written off or tried again. The ledger has only its journal of those.
+	Deals         []*NamedOrder `protobuf:"bytes,7,rep,name=deals,proto3" json:"deals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,39 +338,48 @@ func (x *PortRepair) GetLost() *PortTally {
 	return nil
 }
 
-func (x *PortRepair) GetForgotten() []*ForgottenOrder {
+func (x *PortRepair) GetForgotten() []*NamedOrder {
 	if x != nil {
 		return x.Forgotten
 	}
 	return nil
 }
 
-// ForgottenOrder is one that the outside system has confirmed, and whose block a cut has lost.
-type ForgottenOrder struct {
+func (x *PortRepair) GetDeals() []*NamedOrder {
+	if x != nil {
+		return x.Deals
+	}
+	return nil
+}
+
+// NamedOrder is an order with its deal.
+type NamedOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Its deal. These are empty if its terms do not say.
-	Root          string   `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
-	Signers       []string `protobuf:"bytes,3,rep,name=signers,proto3" json:"signers,omitempty"`
-	Call          string   `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
+	Root    string   `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	Signers []string `protobuf:"bytes,3,rep,name=signers,proto3" json:"signers,omitempty"`
+	Call    string   `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
+	// Who else hears of the deal.
+	Parties       []string `protobuf:"bytes,5,rep,name=parties,proto3" json:"parties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ForgottenOrder) Reset() {
-	*x = ForgottenOrder{}
+func (x *NamedOrder) Reset() {
+	*x = NamedOrder{}
 	mi := &file_calltree_v1_port_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ForgottenOrder) String() string {
+func (x *NamedOrder) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ForgottenOrder) ProtoMessage() {}
+func (*NamedOrder) ProtoMessage() {}
 
-func (x *ForgottenOrder) ProtoReflect() protoreflect.Message {
+func (x *NamedOrder) ProtoReflect() protoreflect.Message {
 	mi := &file_calltree_v1_port_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -380,37 +391,44 @@ func (x *ForgottenOrder) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ForgottenOrder.ProtoReflect.Descriptor instead.
-func (*ForgottenOrder) Descriptor() ([]byte, []int) {
+// Deprecated: Use NamedOrder.ProtoReflect.Descriptor instead.
+func (*NamedOrder) Descriptor() ([]byte, []int) {
 	return file_calltree_v1_port_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ForgottenOrder) GetId() []byte {
+func (x *NamedOrder) GetId() []byte {
 	if x != nil {
 		return x.Id
 	}
 	return nil
 }
 
-func (x *ForgottenOrder) GetRoot() string {
+func (x *NamedOrder) GetRoot() string {
 	if x != nil {
 		return x.Root
 	}
 	return ""
 }
 
-func (x *ForgottenOrder) GetSigners() []string {
+func (x *NamedOrder) GetSigners() []string {
 	if x != nil {
 		return x.Signers
 	}
 	return nil
 }
 
-func (x *ForgottenOrder) GetCall() string {
+func (x *NamedOrder) GetCall() string {
 	if x != nil {
 		return x.Call
 	}
 	return ""
+}
+
+func (x *NamedOrder) GetParties() []string {
+	if x != nil {
+		return x.Parties
+	}
+	return nil
 }
 
 // PortOrder has the fields of port.Order.
@@ -1297,20 +1315,23 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"openOrders\x12\x16\n" +
 	"\x06closed\x18\b \x01(\bR\x06closed\x12\x1d\n" +
 	"\n" +
-	"dry_result\x18\t \x01(\fR\tdryResult\"\xec\x01\n" +
+	"dry_result\x18\t \x01(\fR\tdryResult\"\x97\x02\n" +
 	"\n" +
 	"PortRepair\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12.\n" +
 	"\x06orders\x18\x02 \x03(\v2\x16.calltree.v1.PortOrderR\x06orders\x12\x1b\n" +
 	"\twrite_off\x18\x03 \x03(\fR\bwriteOff\x12\x16\n" +
 	"\x06resume\x18\x04 \x01(\bR\x06resume\x12*\n" +
-	"\x04lost\x18\x05 \x01(\v2\x16.calltree.v1.PortTallyR\x04lost\x129\n" +
-	"\tforgotten\x18\x06 \x03(\v2\x1b.calltree.v1.ForgottenOrderR\tforgotten\"b\n" +
-	"\x0eForgottenOrder\x12\x0e\n" +
+	"\x04lost\x18\x05 \x01(\v2\x16.calltree.v1.PortTallyR\x04lost\x125\n" +
+	"\tforgotten\x18\x06 \x03(\v2\x17.calltree.v1.NamedOrderR\tforgotten\x12-\n" +
+	"\x05deals\x18\a \x03(\v2\x17.calltree.v1.NamedOrderR\x05deals\"x\n" +
+	"\n" +
+	"NamedOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x18\n" +
 	"\asigners\x18\x03 \x03(\tR\asigners\x12\x12\n" +
-	"\x04call\x18\x04 \x01(\tR\x04call\"E\n" +
+	"\x04call\x18\x04 \x01(\tR\x04call\x12\x18\n" +
+	"\aparties\x18\x05 \x03(\tR\aparties\"E\n" +
 	"\tPortOrder\x12\x12\n" +
 	"\x04verb\x18\x01 \x01(\rR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1409,42 +1430,43 @@ func file_calltree_v1_port_proto_rawDescGZIP() []byte {
 var file_calltree_v1_port_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_calltree_v1_port_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_calltree_v1_port_proto_goTypes = []any{
-	(Booking)(0),           // 0: calltree.v1.Booking
-	(PortStop)(0),          // 1: calltree.v1.PortStop
-	(*Port)(nil),           // 2: calltree.v1.Port
-	(*PortRepair)(nil),     // 3: calltree.v1.PortRepair
-	(*ForgottenOrder)(nil), // 4: calltree.v1.ForgottenOrder
-	(*PortOrder)(nil),      // 5: calltree.v1.PortOrder
-	(*PortTally)(nil),      // 6: calltree.v1.PortTally
-	(*PortQuery)(nil),      // 7: calltree.v1.PortQuery
-	(*PortReport)(nil),     // 8: calltree.v1.PortReport
-	(*PortAnswer)(nil),     // 9: calltree.v1.PortAnswer
-	(*PortAudit)(nil),      // 10: calltree.v1.PortAudit
-	(*BookingQuery)(nil),   // 11: calltree.v1.BookingQuery
-	(*PortReply)(nil),      // 12: calltree.v1.PortReply
-	(*PortStatus)(nil),     // 13: calltree.v1.PortStatus
-	(*OpenOrder)(nil),      // 14: calltree.v1.OpenOrder
+	(Booking)(0),         // 0: calltree.v1.Booking
+	(PortStop)(0),        // 1: calltree.v1.PortStop
+	(*Port)(nil),         // 2: calltree.v1.Port
+	(*PortRepair)(nil),   // 3: calltree.v1.PortRepair
+	(*NamedOrder)(nil),   // 4: calltree.v1.NamedOrder
+	(*PortOrder)(nil),    // 5: calltree.v1.PortOrder
+	(*PortTally)(nil),    // 6: calltree.v1.PortTally
+	(*PortQuery)(nil),    // 7: calltree.v1.PortQuery
+	(*PortReport)(nil),   // 8: calltree.v1.PortReport
+	(*PortAnswer)(nil),   // 9: calltree.v1.PortAnswer
+	(*PortAudit)(nil),    // 10: calltree.v1.PortAudit
+	(*BookingQuery)(nil), // 11: calltree.v1.BookingQuery
+	(*PortReply)(nil),    // 12: calltree.v1.PortReply
+	(*PortStatus)(nil),   // 13: calltree.v1.PortStatus
+	(*OpenOrder)(nil),    // 14: calltree.v1.OpenOrder
 }
 var file_calltree_v1_port_proto_depIdxs = []int32{
 	5,  // 0: calltree.v1.PortRepair.orders:type_name -> calltree.v1.PortOrder
 	6,  // 1: calltree.v1.PortRepair.lost:type_name -> calltree.v1.PortTally
-	4,  // 2: calltree.v1.PortRepair.forgotten:type_name -> calltree.v1.ForgottenOrder
-	8,  // 3: calltree.v1.PortQuery.report:type_name -> calltree.v1.PortReport
-	11, // 4: calltree.v1.PortQuery.bookings:type_name -> calltree.v1.BookingQuery
-	9,  // 5: calltree.v1.PortReport.answers:type_name -> calltree.v1.PortAnswer
-	10, // 6: calltree.v1.PortReport.audit:type_name -> calltree.v1.PortAudit
-	13, // 7: calltree.v1.PortReply.status:type_name -> calltree.v1.PortStatus
-	14, // 8: calltree.v1.PortReply.open:type_name -> calltree.v1.OpenOrder
-	0,  // 9: calltree.v1.PortReply.bookings:type_name -> calltree.v1.Booking
-	2,  // 10: calltree.v1.PortStatus.port:type_name -> calltree.v1.Port
-	6,  // 11: calltree.v1.PortStatus.booked:type_name -> calltree.v1.PortTally
-	1,  // 12: calltree.v1.PortStatus.stop:type_name -> calltree.v1.PortStop
-	5,  // 13: calltree.v1.OpenOrder.order:type_name -> calltree.v1.PortOrder
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 2: calltree.v1.PortRepair.forgotten:type_name -> calltree.v1.NamedOrder
+	4,  // 3: calltree.v1.PortRepair.deals:type_name -> calltree.v1.NamedOrder
+	8,  // 4: calltree.v1.PortQuery.report:type_name -> calltree.v1.PortReport
+	11, // 5: calltree.v1.PortQuery.bookings:type_name -> calltree.v1.BookingQuery
+	9,  // 6: calltree.v1.PortReport.answers:type_name -> calltree.v1.PortAnswer
+	10, // 7: calltree.v1.PortReport.audit:type_name -> calltree.v1.PortAudit
+	13, // 8: calltree.v1.PortReply.status:type_name -> calltree.v1.PortStatus
+	14, // 9: calltree.v1.PortReply.open:type_name -> calltree.v1.OpenOrder
+	0,  // 10: calltree.v1.PortReply.bookings:type_name -> calltree.v1.Booking
+	2,  // 11: calltree.v1.PortStatus.port:type_name -> calltree.v1.Port
+	6,  // 12: calltree.v1.PortStatus.booked:type_name -> calltree.v1.PortTally
+	1,  // 13: calltree.v1.PortStatus.stop:type_name -> calltree.v1.PortStop
+	5,  // 14: calltree.v1.OpenOrder.order:type_name -> calltree.v1.PortOrder
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_port_proto_init() }

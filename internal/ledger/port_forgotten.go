@@ -28,7 +28,7 @@ func (l porting) wasPaid(book *orders.Book, t *ledgerpb.Tree) bool {
 	return l.charter.Cuts > 0 && t.Root != l.name && l.store.Get(paidKey(book, t.Root, t.Signers[0], t.Id)) != nil
 }
 
-func (l porting) checkForgotten(book *orders.Book, all []*wire.ForgottenOrder) *wire.Fault {
+func (l porting) checkForgotten(book *orders.Book, all []*wire.NamedOrder) *wire.Fault {
 	if len(all) > 0 && l.closed() { // Peers may yet name those deals.
 		return l.fault(contract.Invalid, reason.NotOpenYet)
 	}
@@ -59,12 +59,12 @@ func (l *trees) enterForgotten(book *orders.Book, repair *wire.PortRepair) {
 	for _, id := range ended {
 		e, open := book.Find(port.ID(id))
 		if open && l.charter.Cuts > 0 && e.Verb() == port.Cancel && port.State(e.Open.Found) == port.Confirmed {
-			l.splitPaid(book, &wire.ForgottenOrder{Id: id, Root: e.Open.Root, Signers: e.Open.Signers, Call: e.Open.Call})
+			l.splitPaid(book, &wire.NamedOrder{Id: id, Root: e.Open.Root, Signers: e.Open.Signers, Call: e.Open.Call})
 		}
 	}
 }
 
-func (l *trees) splitPaid(book *orders.Book, order *wire.ForgottenOrder) {
+func (l *trees) splitPaid(book *orders.Book, order *wire.NamedOrder) {
 	if order.Root == "" {
 		return
 	}

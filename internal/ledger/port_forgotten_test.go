@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,8 +13,8 @@ import (
 )
 
 func forgetting(id port.ID, root, call string) *wire.Proposal {
-	order := &wire.ForgottenOrder{Id: id[:], Root: root, Signers: []string{"alice"}, Call: call}
-	return repairing(&wire.PortRepair{Forgotten: []*wire.ForgottenOrder{order}, Resume: true})
+	order := &wire.NamedOrder{Id: id[:], Root: root, Signers: []string{"alice"}, Call: call}
+	return repairing(&wire.PortRepair{Forgotten: []*wire.NamedOrder{order}, Resume: true})
 }
 
 func TestADealThatWasPaidInLostBlocksIsNotPaidAgain(t *testing.T) {
@@ -56,4 +58,36 @@ func TestAPortRefusesAnotherRootsDealThatItHasPaidInLostBlocks(t *testing.T) {
 	w.cutPortsLedger(kept)
 	require.Empty(t, w.enact("b", forgetting(id, "a", "x")))
 	w.wantRefusal("x", reason.PortPaid)
+}
+
+func TestALostOrdersPartiesHearOfItsRepair(t *testing.T) {
+	for _, again := range []bool{false, true} {
+		t.Run(fmt.Sprint("again ", again), func(t *testing.T) {
+			w := newPortWorld(t)
+			id := w.try("x")
+			w.carry()
+			w.carry()
+			repair := &wire.PortRepair{Deals: []*wire.NamedOrder{{Id: id[:], Root: "a", Signers: []string{"alice"}, Call: "x"}}}
+			want := []string{"booked", "split"}
+			if again {
+				repair.Orders, want = []*wire.PortOrder{{Verb: uint32(port.Try), Id: id[:]}}, append(want, "booked after a repair")
+			} else {
+				repair.WriteOff = [][]byte{id[:]}
+			}
+			require.Empty(t, w.enact("b", repairing(repair)))
+			w.carry()
+			w.carry()
+			var heard []string
+			for _, block := range w.executed {
+				for _, leaf := range block.result.Leaves {
+					if e := leaf.GetEvent(); e.GetId() == "x" && bytes.Contains(e.Data, []byte(`"repaired":true`)) {
+						heard = append(heard, e.Name+" after a repair")
+					} else if e.GetId() == "x" {
+						heard = append(heard, e.Name)
+					}
+				}
+			}
+			require.Equal(t, want, heard)
+		})
+	}
 }

@@ -80,6 +80,7 @@ func (l porting) repair(repair *wire.PortRepair, deals *trees) *wire.Fault {
 		return fault
 	}
 	deals.enterForgotten(book, repair)
+	l.keepDeals(book, repair.Deals)
 	for _, id := range repair.WriteOff {
 		e, open := book.Find(port.ID(id))
 		if !open {

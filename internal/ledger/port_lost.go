@@ -3,6 +3,8 @@ package ledger
 import (
 	"encoding/base64"
 	"fmt"
+	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,8 +29,11 @@ func (l porting) journal(book *orders.Book, booked []orders.Entry) {
 			data = fmt.Appendf(nil, `{"port":"%s","orders":[`, l.fullName(book))
 		}
 		data = fmt.Appendf(data, `{"order":"%s",`, e.ID())
-		if deal := e.Open; deal.Root != "" {
+		if deal := l.dealOf(book, e); deal.Root != "" {
 			data = fmt.Appendf(data, `"root":"%s","submitter":"%s","id":"%s",`, deal.Root, deal.Signers[0], deal.Call)
+			if others := slices.Concat(deal.Signers[1:], deal.Parties); len(others) > 0 {
+				data = fmt.Appendf(data, `"parties":["%s"],`, strings.Join(others, `","`))
+			}
 		}
 		data = append(base64.StdEncoding.AppendEncode(append(data, `"terms":"`...), e.Open.Order.Terms), `"},`...)
 		if len(data) >= journalBytes || i == len(booked)-1 {
@@ -39,10 +44,39 @@ func (l porting) journal(book *orders.Book, booked []orders.Entry) {
 	}
 }
 
-// unbook takes a closed id out of the tally, unless it has been already.
+// dealPrefix is followed by a port and the id of a booked order that a repair has named. The value is a NamedOrder.
+const dealPrefix = "#deal/"
+
+func dealKey(book *orders.Book, id port.ID) string {
+	return dealPrefix + book.Port.Name + "/" + id.String()
+}
+
+// keepDeals comes before a repair's orders. An order that governance places has no deal of its own.
+func (l porting) keepDeals(book *orders.Book, deals []*wire.NamedOrder) {
+	for _, deal := range deals {
+		if deal.Root != "" {
+			l.store.Set(dealKey(book, port.ID(deal.Id)), encode(deal))
+		}
+	}
+}
+
+// keptDeal has no Root if no repair has named the order's deal.
+func (l porting) keptDeal(book *orders.Book, id port.ID) *wire.NamedOrder {
+	return decodeStored(l.store.Get(dealKey(book, id)), &wire.NamedOrder{})
+}
+
+func (l porting) dealOf(book *orders.Book, e orders.Entry) *wire.NamedOrder {
+	if e.Open.Root == "" {
+		return l.keptDeal(book, e.ID())
+	}
+	return &wire.NamedOrder{Root: e.Open.Root, Signers: e.Open.Signers, Call: e.Open.Call, Parties: e.Parties}
+}
+
+// unbook takes a closed id out of the tally and tells its deal's parties, unless it has been already.
 func (l porting) unbook(book *orders.Book, id port.ID) {
 	if l.lastBooking(book, id) == wire.Booking_BOOKING_BOOKED {
 		book.Booked = port.TallyOf(book.Booked).Without(id).Message()
+		l.announce(l.keptDeal(book, id), request.SplitEvent, l.splitData(book, id, port.Confirm))
 	}
 	l.markBooking(book, id, wire.Booking_BOOKING_SPLIT)
 }

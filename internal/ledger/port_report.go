@@ -168,19 +168,26 @@ func (l porting) noteBooked(book *orders.Book, e orders.Entry) {
 		l.markBooking(book, e.ID(), wire.Booking_BOOKING_BOOKED)
 	}
 	book.Booked = port.TallyOf(book.Booked).With(e.ID()).Message()
-	l.announce(e, request.BookedEvent, fmt.Appendf(nil, `{"port":"%s","order":"%s"}`, l.fullName(book), e.ID()))
+	data := fmt.Appendf(nil, `{"port":"%s","order":"%s"`, l.fullName(book), e.ID())
+	if e.Doubtful { // Only such an order can have been split.
+		data = append(data, `,"repaired":true`...)
+	}
+	l.announce(l.dealOf(book, e), request.BookedEvent, append(data, '}'))
+}
+
+func (l porting) splitData(book *orders.Book, id port.ID, verb port.Verb) []byte {
+	return fmt.Appendf(nil, `{"dropped_by":"%s","order":"%s","verb":"%s"}`, l.fullName(book), id, verb)
 }
 
 func (l porting) announceSplit(book *orders.Book, e orders.Entry) {
-	l.announce(e, request.SplitEvent,
-		fmt.Appendf(nil, `{"dropped_by":"%s","order":"%s","verb":"%s"}`, l.fullName(book), e.ID(), e.Verb()))
+	l.announce(l.dealOf(book, e), request.SplitEvent, l.splitData(book, e.ID(), e.Verb()))
 }
 
 // announce puts an event into the history of the signers of an order's deal, if it has one.
-func (l porting) announce(e orders.Entry, name string, data []byte) {
-	if deal := e.Open; deal.Root != "" {
+func (l porting) announce(deal *wire.NamedOrder, name string, data []byte) {
+	if deal.Root != "" {
 		l.emitEvent(&ledgerpb.Tree{Root: deal.Root, Id: deal.Call, Signers: deal.Signers},
-			&ledgerpb.Emitted{Name: name, Data: data, Parties: e.Parties})
+			&ledgerpb.Emitted{Name: name, Data: data, Parties: deal.Parties})
 	}
 }
 

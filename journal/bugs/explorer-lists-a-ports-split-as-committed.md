@@ -8,4 +8,4 @@
 
 **Test.** The last in `booked.test.ts`.
 
-**Limit.** The list still says "split" after a repair. The deal's own panel asks again.
+**After a repair.** The list went on saying "split", and `events` exited with 8. The `booked` event of a repaired order now says `repaired`, and takes the split back. Other bookings are too many to keep.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"harbourline.example/calltree/client"
@@ -70,18 +71,9 @@ func (a *Audit) doubtedFrom() []byte {
 // nameLost adds a finding for each booked order that the outside system lacks, in the order in which they were booked.
 func (w Witness) nameLost(ctx context.Context, audit *Audit) error {
 	s := &search{Witness: w, audit: audit, named: map[port.ID]bool{}}
-	end := audit.at.Height + 1
-	for size := uint64(firstStretch); end > 1 && audit.Unnamed() != (port.Tally{}); size *= stretchGrowth {
-		first := end - min(size, end-1)
-		lost, err := s.between(ctx, first, end)
-		if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodePruned {
-			first = 0
-			lost, err = s.between(ctx, first, end)
-		}
-		if err != nil {
-			return fmt.Errorf("looking for the lost orders in the port's journal: %w", err)
-		}
-		audit.Findings, end = slices.Concat(lost, audit.Findings), first
+	s.pick = s.among
+	if err := s.backwards(ctx, func() bool { return audit.Unnamed() == port.Tally{} }); err != nil {
+		return err
 	}
 	// One that is still held must not be taken for an orphan, and cancelled.
 	audit.Findings = slices.DeleteFunc(audit.Findings, func(f Finding) bool { return f.Kind == Orphan && s.named[f.Hold.ID] })
@@ -92,10 +84,63 @@ func (w Witness) nameLost(ctx context.Context, audit *Audit) error {
 	return nil
 }
 
+// FindBooked returns what a port's journal says of those of some ids that are booked. It needs no outside system, and fails
+// if the signer cannot read of one.
+func (w Witness) FindBooked(ctx context.Context, ids []port.ID) (found []port.Booked, _ error) {
+	bookings, err := w.bookings(ctx, ids)
+	maps.DeleteFunc(bookings, func(_ port.ID, b wire.Booking) bool {
+		return b != wire.Booking_BOOKING_BOOKED && b != wire.Booking_BOOKING_DOUBTED
+	})
+	if err != nil || len(bookings) == 0 {
+		return nil, err
+	}
+	reply, at, err := w.openOrders(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s := &search{Witness: w, audit: &Audit{Status: reply.GetStatus(), at: at}}
+	s.pick = func(_ context.Context, booked []port.Booked) ([]Finding, error) {
+		for _, b := range booked {
+			if _, sought := bookings[b.Order]; sought {
+				found = append(found, b)
+				delete(bookings, b.Order)
+			}
+		}
+		return nil, nil
+	}
+	if err := s.backwards(ctx, func() bool { return len(bookings) == 0 }); err != nil {
+		return nil, err
+	}
+	for id := range bookings {
+		return nil, fmt.Errorf("order %v is not in the part of the port's journal that %s can read", id, w.Signer.Name)
+	}
+	return found, nil
+}
+
+// backwards reads the journal from its end until it is done, and puts what it picks before the audit's findings.
+func (s *search) backwards(ctx context.Context, done func() bool) error {
+	end := s.audit.at.Height + 1
+	for size := uint64(firstStretch); end > 1 && !done(); size *= stretchGrowth {
+		first := end - min(size, end-1)
+		picked, err := s.between(ctx, first, end)
+		if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodePruned {
+			first = 0
+			picked, err = s.between(ctx, first, end)
+		}
+		if err != nil {
+			return fmt.Errorf("looking for the lost orders in the port's journal: %w", err)
+		}
+		s.audit.Findings, end = slices.Concat(picked, s.audit.Findings), first
+	}
+	return nil
+}
+
 type search struct {
 	Witness
 	audit *Audit
 	named map[port.ID]bool
+	// pick is given the journal's orders, some thousands at a time.
+	pick func(context.Context, []port.Booked) ([]Finding, error)
 }
 
 // between returns the lost orders of the blocks from first up to end. Zero is the oldest that the validators keep.
@@ -116,13 +161,13 @@ func (s *search) between(ctx context.Context, first, end uint64) (lost []Finding
 		if len(booked) < ordersAtOnce {
 			continue
 		}
-		more, err := s.among(ctx, booked)
+		more, err := s.pick(ctx, booked)
 		if err != nil {
 			return nil, err
 		}
 		lost, booked = append(lost, more...), nil
 	}
-	more, err := s.among(ctx, booked)
+	more, err := s.pick(ctx, booked)
 	return append(lost, more...), err
 }
 

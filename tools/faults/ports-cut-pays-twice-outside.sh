@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A cut of a port's ledger loses a sale that the database has booked. The member follows the manual, and sends the sale again under
-# its id. Either the audit must have named that payment, or the sale must be split, or it must be paid for once.
+# its id. The audit must name that payment, and after the repair the sale must be split, and paid for once.
 # TIMER=1 has a timer make the sale, so that nobody sends anything again. CONTROL=1 takes the backup after the sale.
 source "$(dirname "$0")/outside-common.inc"
 need jq
@@ -35,7 +35,7 @@ cut_back a b
 
 await 60 'audit; [ -s audit.json ]' || bad "the audit: $(<err)"
 cat audit.json
-! grep -q "$order" audit.json || { echo "ok: the audit names the payment that the cut has lost"; exit 0; }
+! grep -q "$order" audit.json || govern port-repair a core --forgotten audit.json
 lost=$(jq -r '.lost // empty' audit.json)
 [ -z "$lost" ] || govern port-repair a core --lost "$lost"
 if [ -n "$TIMER" ]; then
@@ -48,6 +48,6 @@ fi
 audit; cat audit.json
 "$C" events a --as auditor --everyone >events 2>&1; named=$?
 "$C" health --as auditor >health 2>&1; healthy=$?
-[ "$(paid)" = 200 ] || [ $named = 8 ] ||
-  fault "bob was paid $(paid) for two titles of 100. No audit named the order $order, no event calls a deal split, and health ends with $healthy"
+[ "$(paid)" = 200 ] && { [ -n "$CONTROL" ] || [ $named = 8 ]; } && jq -e .reconciles audit.json >/dev/null ||
+  fault "bob was paid $(paid) for two titles of 100, events ends with $named, and health ends with $healthy"
 echo "ok: each title was paid for once"

@@ -144,10 +144,12 @@ func (r Result) unfit() error {
 }
 
 // reachedMethod reports whether a rehearsal that was not unfit shows that the method has read its arguments. A refusal shows
-// that only if the method got as far as another tree's hold, or another ledger.
+// that only if the method got as far as another tree's hold, a port, or another ledger.
 func (r Result) reachedMethod() bool {
 	switch {
 	case r.Err == nil:
+		return true
+	case r.Outcome != nil && reason.Cause(r.Outcome.Fault.GetCause()).IsOfPort(): // A port that is called directly has no version.
 		return true
 	case r.Outcome == nil || r.Outcome.Brief || r.Outcome.ContractVersion == 0:
 		return false

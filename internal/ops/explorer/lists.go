@@ -110,7 +110,7 @@ func (l *lists) add(entry client.Entry) {
 			l.failures = insert(l.failures, entry)
 		}
 	} else if event := entry.GetEvent(); event != nil && event.Contract == "" {
-		if shown := viewOf(entry); shown.IsMend() {
+		if shown := viewOf(entry); shown.MayTakeBack() {
 			l.mends.Note(shown)
 			l.splits = slices.DeleteFunc(l.splits, func(s client.Entry) bool { return l.mends.TakeBack(viewOf(s)) })
 		} else if shown.Split() != nil && !l.mends.TakeBack(shown) {

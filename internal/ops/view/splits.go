@@ -4,10 +4,11 @@ import (
 	"encoding/json"
 
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/port"
 )
 
-// part is one ledger's part in a call, as the history of one ledger speaks of it.
-type part struct{ history, root, submitter, id, ledger string }
+// part is one ledger's part in a call, or one order of a port, as the history of one ledger speaks of it.
+type part struct{ history, root, submitter, id, ledger, order string }
 
 // place orders the entries of one ledger's history.
 type place struct {
@@ -19,12 +20,12 @@ func (p place) before(other place) bool {
 	return p.height < other.height || p.height == other.height && p.index < other.index
 }
 
-// Mends has the latest mended event of each part. It takes entries in any order, and its zero value is ready for use.
+// Mends has the latest event that has mended each part. It takes entries in any order, and its zero value is ready for use.
 type Mends struct{ latest map[part]place }
 
-// Note passes over an entry that is no mended event.
+// Note passes over an entry that takes no split back.
 func (m *Mends) Note(e Entry) {
-	if !e.IsMend() {
+	if !e.MayTakeBack() {
 		return
 	}
 	if m.latest == nil {
@@ -37,7 +38,8 @@ func (m *Mends) Note(e Entry) {
 
 // TakeBack reports whether an entry is a split event that a later event has mended.
 func (m *Mends) TakeBack(e Entry) bool {
-	return e.is(request.SplitEvent) && e.place().before(m.latest[e.part()])
+	// Booking a deal that has aborted does not mend it.
+	return e.is(request.SplitEvent) && e.Event.notice().Verb != port.Cancel.String() && e.place().before(m.latest[e.part()])
 }
 
 // Splits gathers the splits that some entries show. Its zero value is ready for use.
@@ -67,14 +69,30 @@ func (s *Splits) Err() error {
 // IsMend reports whether an entry is a root's word that a ledger has its part of a split call again.
 func (e Entry) IsMend() bool { return e.is(request.MendedEvent) }
 
-// About returns the ledger whose part a split or mended event speaks of.
+// MayTakeBack is IsMend, or a port's word that it has booked an order after a repair.
+func (e Entry) MayTakeBack() bool {
+	return e.IsMend() || e.is(request.BookedEvent) && e.Event.notice().Repaired
+}
+
+// notice is the data of the events split, mended and booked.
+type notice struct {
+	DroppedBy string `json:"dropped_by"`
+	AppliedBy string `json:"applied_by"`
+	Port      string `json:"port"`
+	Order     string `json:"order"`
+	Verb      string `json:"verb"`
+	Repaired  bool   `json:"repaired"`
+}
+
+func (e *Event) notice() (data notice) {
+	_ = json.Unmarshal(e.Data, &data) // Only a faulty ledger names nothing.
+	return data
+}
+
+// About returns the ledger or the port whose part a split, mended or booked event speaks of.
 func (e *Event) About() string {
-	var data struct {
-		DroppedBy string `json:"dropped_by"`
-		AppliedBy string `json:"applied_by"`
-	}
-	_ = json.Unmarshal(e.Data, &data) // Only a faulty ledger names none.
-	return data.DroppedBy + data.AppliedBy
+	data := e.notice()
+	return data.DroppedBy + data.AppliedBy + data.Port
 }
 
 // is reports whether an entry is one of the ledger's own events. A contract may give an event the same name.
@@ -85,7 +103,7 @@ func (e Entry) is(name string) bool {
 func (e Entry) place() place { return place{e.Height, e.index} }
 
 func (e Entry) part() part {
-	p := part{history: e.Ledger, root: e.Event.Root, id: e.Event.ID, ledger: e.Event.About()}
+	p := part{history: e.Ledger, root: e.Event.Root, id: e.Event.ID, ledger: e.Event.About(), order: e.Event.notice().Order}
 	if len(e.Event.Signers) > 0 {
 		p.submitter = e.Event.Signers[0]
 	}

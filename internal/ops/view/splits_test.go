@@ -46,3 +46,22 @@ func TestOnlyALaterMendOfTheSamePartTakesASplitBack(t *testing.T) {
 		}
 	}
 }
+
+func TestARepairedOrderTakesBackItsOwnSplit(t *testing.T) {
+	event := func(height uint64, name, data string) Entry {
+		return Entry{Ledger: "b", Height: height, Event: &Event{Name: name, Data: []byte(data), Root: "a", ID: "sale"}}
+	}
+	for split, mended := range map[string]bool{
+		`{"dropped_by":"b/core","order":"01","verb":"confirm"}`: true,
+		`{"dropped_by":"b/core","order":"02","verb":"confirm"}`: false,
+		`{"dropped_by":"b/core","order":"01","verb":"cancel"}`:  false,
+		`{"dropped_by":"b"}`: false,
+	} {
+		var splits Splits
+		splits.Note(event(2, "booked", `{"port":"b/core","order":"01","repaired":true}`))
+		splits.Note(event(1, "split", split))
+		if err := splits.Err(); (err == nil) != mended {
+			t.Errorf("%s: got %v", split, err)
+		}
+	}
+}

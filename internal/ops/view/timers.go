@@ -34,6 +34,7 @@ type Timer struct {
 // TimerFault is why a firing did not commit.
 type TimerFault struct {
 	Code   string `json:"code"`
+	Cause  string `json:"cause,omitempty"`
 	Ledger string `json:"ledger"`
 	Reason string `json:"reason"`
 }
@@ -42,7 +43,7 @@ func ofTimerFault(fault *wire.Fault) *TimerFault {
 	if fault == nil {
 		return nil
 	}
-	return &TimerFault{fault.Code, fault.Ledger, fault.Reason}
+	return &TimerFault{fault.Code, fault.Cause, fault.Ledger, fault.Reason}
 }
 
 // OfTimerPage describes a page.

@@ -154,16 +154,20 @@ func FlawOfRepair(repair *wire.PortRepair) *Flaw {
 	for _, order := range repair.Forgotten {
 		ids[string(order.Id)], sound = true, sound && !isNoOrderID(order.Id) && namesDealOrNone(order)
 	}
+	for _, order := range repair.Deals {
+		sound = sound && ids[string(order.Id)] && namesDealOrNone(order)
+	}
 	if !sound || len(ids) < named {
 		return flaw(reason.BadRepair, limits.PortTermsBytes)
 	}
 	return nil
 }
 
-func namesDealOrNone(order *wire.ForgottenOrder) bool {
+func namesDealOrNone(order *wire.NamedOrder) bool {
 	if len(order.Signers) == 0 {
 		return order.Root == "" && order.Call == ""
 	}
 	return ValidName(order.Root) && ValidID(order.Call) && len(order.Signers) <= limits.Signers && ValidSubmitter(order.Signers[0]) &&
-		!slices.ContainsFunc(order.Signers[1:], func(signer string) bool { return !ValidName(signer) })
+		len(order.Parties) <= limits.Signers+limits.Parties &&
+		!slices.ContainsFunc(slices.Concat(order.Signers[1:], order.Parties), func(member string) bool { return !ValidName(member) })
 }
