@@ -13,10 +13,13 @@ import sys
 import threading
 import time
 from pathlib import Path
+from urllib.parse import unquote
 
 CALLTREE, PRIMARY = sys.argv[1], int(sys.argv[2])
 LEDGERS = {"a": 7, "b": 7, "c": 4}
 DATABASE = "postgres://bank@127.0.0.1:5432,127.0.0.1:5433/postgres?target_session_attrs=read-write"
+POOLER = os.environ.get("POOLER")  # the process of a PgBouncer
+ADDRESS = "postgres://bank@127.0.0.1:6432/postgres?default_query_exec_mode=cache_describe" if POOLER else DATABASE
 PAYERS = ["alice", "bob"] + [f"@{ledger}:book" for ledger in LEDGERS]
 SOURCE = Path(__file__).with_suffix(".star")
 FUND = 10**12
@@ -228,7 +231,7 @@ def upgrade():
         for seat in range(seats):
             run("devnet", "upgrade", ledger, seat)
     for schema, member in MIRRORS.items():
-        serve(schema, "mirror", "--postgres", DATABASE, "--schema", schema, "--as", member)
+        serve(schema, "mirror", "--postgres", ADDRESS, "--schema", schema, "--as", member)
     for ledger in random.sample(list(LEDGERS), len(LEDGERS)):
         eventually(f"{ledger} is healthy", lambda: attempt("health", ledger, "--as", "auditor").returncode == 0)
         govern("format", ledger)
@@ -240,10 +243,10 @@ def upgrade():
             serve("gateway_of_alice", "gateway", "--as", "alice/clerk", "--listen", "127.0.0.1:7411")
         is_new = True
         if ledger == "b":
-            place = run("port", "deploy", "b/core", "--postgres", DATABASE).splitlines()[0]
+            place = run("port", "deploy", "b/core", "--postgres", ADDRESS).splitlines()[0]
             govern("port", "b", "core", "--place", place, "--witnesses", "bank", "--callers", "a/book,b/book,c/book")
-            serve("connector", "port", "run", "b/core", "--postgres", DATABASE, "--as", "bank/connector")
-            serve("second_connector", "port", "run", "b/core", "--postgres", DATABASE, "--as", "bank")
+            serve("connector", "port", "run", "b/core", "--postgres", ADDRESS, "--as", "bank/connector")
+            serve("second_connector", "port", "run", "b/core", "--postgres", ADDRESS, "--as", "bank")
         time.sleep(4)
     premature.update(list(told))
 
@@ -300,6 +303,9 @@ def failover():
     os.kill(PRIMARY, signal.SIGQUIT)
     time.sleep(2)
     subprocess.run(["psql", "-XqAt", "-p", "5433", "-c", "select pg_promote()"], check=True, stdout=subprocess.DEVNULL)
+    if POOLER:
+        Path("pgbouncer.ini").write_text(Path("pgbouncer.ini").read_text().replace("5432", "5433"))
+        os.kill(int(POOLER), signal.SIGHUP)
 
 
 def lossy_failover():
@@ -315,7 +321,7 @@ def lossy_failover():
 
 
 def audit():
-    done = attempt("port", "audit", "b/core", "--postgres", DATABASE, "--as", "auditor", "--json")
+    done = attempt("port", "audit", "b/core", "--postgres", ADDRESS, "--as", "auditor", "--json")
     return (lines(done.stdout) or [None])[0]
 
 
@@ -447,7 +453,7 @@ def check():
             fault(f"the log of {ledger} must jump at each cut and nowhere else, and has gaps before {starts[:9]}")
         numbers = {e["event"]["data"]["number"]: e["event"]["id"] for e in history
                    if e["ledger"] == ledger and e.get("event", {}).get("name") == "appended"}
-        if numbers != {n: deals[name]["id"] for n, name in log.items()}:
+        if numbers != {n: unquote(deals[name]["id"]) for n, name in log.items()}:
             fault(f"the log of {ledger} differs from the numbers that were told")
 
     bank = collections.Counter(name for name, in sql("select terms->'args'->>'name' from calltree_holds where state = 'confirmed'"))
@@ -457,7 +463,7 @@ def check():
         fault("the bank's accounts are not those of its confirmed holds")
 
     firings = {e["data"]["id"]: e["data"]["timer"].removeprefix("t/") + ".fired" for e in events if e["name"] == "scheduled"}
-    firings |= {deal["id"]: name for name, deal in deals.items()}
+    firings |= {unquote(deal["id"]): name for name, deal in deals.items()}
     firings |= dict(sql("select terms->>'id', terms->'args'->>'name' from calltree_holds where state = 'confirmed'"))
     named = {firings.get(e["id"], e["id"]) for e in events if e["name"] == "split"}
     partial = {name for name, deal in deals.items() if places[name] != set(deal["path"]) or deal["port"] and name not in bank}
@@ -486,7 +492,7 @@ def check():
             if attempt("call", f"{root}/book.deal", args, "--as", f"alice/{key}", "--timeout", "3s").returncode == 0:
                 fault(f"the revoked key {key} has made a call on {root}")
 
-    run("mirror", "--postgres", DATABASE, "--schema", "of_latecomer", "--as", "auditor", "--once")
+    run("mirror", "--postgres", ADDRESS, "--schema", "of_latecomer", "--as", "auditor", "--once")
     for schema in [*MIRRORS, "of_latecomer"]:
         def difference():
             copy = {key: json.loads(value) for key, value in sql(f"""select key, value::text from {schema}.records where key like '_/book/%'

@@ -5,7 +5,8 @@
 #   five-features.sh CALLTREE OLD     where OLD is the binary of b4049aa6, and calltree-liar lies beside CALLTREE
 #
 # EVENTS lists some of those in five-features.py, and a + joins those that come at once. CONTROL=1 leaves out all but the upgrade.
-# ENGINE chooses the engine, and KEEP=1 keeps the folder. It uses fixed ports of loopback, so give it a network of its own.
+# The event cut-b shows the fault of ports-cut-pays-twice-outside.sh. POOLED=1 puts PgBouncer before the database, ENGINE chooses
+# the engine, and KEEP=1 keeps the folder. It uses fixed ports of loopback, so give it a network of its own.
 OLD=$(realpath "${2:?the binary of the release before}")
 source "$(dirname "$0")/outside-common.inc"
 new_database
@@ -14,6 +15,13 @@ sql -f "$checkout/examples/ports/bank.sql" || bad "the bank's tables"
 start_database standby 5433
 sql -c "alter system set synchronous_standby_names = '*'" -c "select pg_reload_conf()" >/dev/null
 await 30 '[ "$(sql -c "select sync_state from pg_stat_replication")" = sync ]' || bad "the standby is not synchronous"
+if [ -n "$POOLED" ]; then
+  echo '"bank" ""' >users
+  printf '%s\n' '[databases]' 'postgres = host=127.0.0.1 port=5432' '[pgbouncer]' 'listen_addr = 127.0.0.1' 'listen_port = 6432' \
+    'unix_socket_dir =' 'auth_type = trust' "auth_file = $d/users" 'pool_mode = transaction' >pgbouncer.ini
+  behind pgbouncer.log "${owner[@]}" pgbouncer pgbouncer.ini
+  export POOLER=$last
+fi
 behind devnet.log "$C" devnet --dir net --ledgers a,b,c --members alice,bob,bank --seats 7,7,4 --engine "${ENGINE:-simplex}" --from "$OLD"
 await 180 'grep -qs "are ready" devnet.log' || bad "devnet: $(tail -n 1 devnet.log)"
 echo "The folder is $d."
