@@ -47,7 +47,7 @@ func (l *books) emitChangeLog() {
 		if p.Used() || p.Received > 0 || p.Expelled {
 			l.changes.Stream(&wire.StreamCount{
 				Ledger: p.Peer(), Sent: p.Sent, Received: p.Received, Commits: p.lastCommits, Expelled: p.Expelled,
-				Levelling: p.Restart != nil,
+				Levelling: p.Restart != nil || p.holdsFencedCommit(),
 			})
 		}
 		p.lastCommits, p.consuming = 0, 0
@@ -57,6 +57,14 @@ func (l *books) emitChangeLog() {
 			l.leaves = append(l.leaves, Leaf{Leaf: changeLogLeaf, Bytes: part})
 		}
 	}
+}
+
+// holdsFencedCommit reports whether a settlement has yet to apply a commit, whose batch may count as received.
+func (p *peer) holdsFencedCommit() (found bool) {
+	if p.trees.fences > 0 {
+		p.trees.each(func(tree *presence) { found = found || tree.Fenced && tree.CommitHeld })
+	}
+	return found
 }
 
 // Reader puts the ledger's own questions about who may read to the contracts and members of a view. It needs no store, and may

@@ -1,12 +1,14 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/changelog"
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
 )
 
 // A mirror goes by these numbers to tell that it has all of a deal.
@@ -56,4 +58,34 @@ func TestAReaderOfChangesAsksNoRuleOfAStoppedContract(t *testing.T) {
 	w.accept(must(a.Cut(kept, ledger.CutTerms{})), "b", "c", "d")
 	expect("alice", false)
 	expect(testbed.Auditor, true)
+}
+
+// The batch that brought the commit counts as received, so a mirror would otherwise show the root's part alone.
+func TestALogSaysThatACommitIsStillToComeWhileAFenceHoldsIt(t *testing.T) {
+	w := newCutWorld(t, nil)
+	kept := w.ledger("a").Checkpoint()
+	w.sell("c")
+	serial, file := w.ledger("b").Holds("", "a")[0].Serial, must(w.ledger("a").Cut(kept, ledger.CutTerms{}))
+	w.accept(file, "b", "d")
+	w.enact("a", expulsion("c"))
+	w.linger()
+	w.wantAnswer("b", fence("a", serial), "")
+	expect := func(want bool) {
+		t.Helper()
+		var leaves [][]byte
+		for _, leaf := range w.block(w.ledger("b"), &wire.Payload{}).Leaves {
+			leaves = append(leaves, leaf.Bytes)
+		}
+		toCome := func(count *wire.StreamCount) bool { return count.Ledger == "a" && count.Levelling }
+		if got := slices.ContainsFunc(must(changelog.Read(leaves)).Streams, toCome); got != want {
+			t.Errorf("a commit is still to come: %t", got)
+		}
+	}
+	expect(false)
+	w.accept(file, "c")
+	w.letIn("a", "c")
+	w.linger()
+	expect(true)
+	w.wantAnswer("b", commitOn(serial, w.statements("b", serial, "c d")...), "")
+	expect(false)
 }

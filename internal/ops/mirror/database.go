@@ -20,7 +20,7 @@ import (
 var schema string
 
 // layout is the version of the tables and of the saved sieve.
-const layout = 1
+const layout = 2
 
 // errUnsuitable marks a database that cannot have this mirror.
 var errUnsuitable = errors.New("the database cannot be used")
@@ -37,6 +37,8 @@ type database struct {
 	turn int64
 	// careful is set once a row has been refused. It costs savepoints, with which such rows are found.
 	careful bool
+	// hasLacked is set once the table lacking may have rows.
+	hasLacked bool
 	// next has yet to be sent. inTransaction is as that will leave it.
 	next          script
 	inTransaction bool
@@ -112,7 +114,10 @@ func (d *database) load(ctx context.Context, consortium, member string) (*sieve,
 	)
 	err := d.transact(ctx, func(tx pgx.Tx) error {
 		row := tx.QueryRow(ctx, "SELECT layout, consortium, member, turn, progress FROM mirror")
-		return row.Scan(&version, &itsConsortium, &itsMember, &d.turn, &progress)
+		if err := row.Scan(&version, &itsConsortium, &itsMember, &d.turn, &progress); err != nil || version != layout {
+			return err
+		}
+		return tx.QueryRow(ctx, "SELECT EXISTS (TABLE lacking)").Scan(&d.hasLacked)
 	})
 	saved := &sieve{Lanes: map[string]*lane{}}
 	switch {
@@ -168,6 +173,9 @@ func (d *database) commit(ctx context.Context, s *sieve) error {
 	d.begin()
 	d.next.add("UPDATE mirror SET progress = $1", progress.Bytes())
 	d.next.ledgers(s.Lanes)
+	if d.hasLacked {
+		d.next.forgetProved(s.Lanes)
+	}
 	d.next.add("COMMIT")
 	d.inTransaction = false
 	return d.send(ctx)
@@ -191,6 +199,12 @@ func (d *database) write(s *sifted) {
 			rows.add(&d.next, indexed, 0, rows.count)
 		}
 	}
+	d.next.places(s.parts)
+	if d.hasLacked {
+		d.next.forgetFound(s.parts)
+	}
+	d.next.lacks(s.lacks)
+	d.hasLacked = d.hasLacked || len(s.lacks) > 0
 	d.next.adopt(s.parts)
 }
 
@@ -218,5 +232,10 @@ func (d *database) undo(ctx context.Context, ledger string, height uint64) (map[
 			SELECT 2, ledger, height, time FROM events WHERE deal = d.deal UNION ALL
 			SELECT 3, split_part(ltrim(key, '"'), '/', 1), height, d.time FROM records WHERE deal = d.deal) AS rest
 		ORDER BY rank, ledger, height LIMIT 1) WHERE ledger = $1 AND height >= $2`, ledger, height)
+	batch.Queue(`WITH lost AS (DELETE FROM parts WHERE ledger = $1 AND height >= $2 RETURNING deal)
+		INSERT INTO lacking (deal, ledger, certain) SELECT DISTINCT deal, $1, true FROM lost
+		ON CONFLICT (deal, ledger) DO UPDATE SET certain = true, batch = NULL`, ledger, height)
+	batch.Queue("DELETE FROM lacking l WHERE NOT EXISTS (SELECT FROM parts WHERE deal = l.deal)")
+	d.hasLacked = true
 	return sums, d.conn.SendBatch(ctx, &batch).Close()
 }

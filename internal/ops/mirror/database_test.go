@@ -15,6 +15,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/testing/postgres"
+	"harbourline.example/calltree/wire"
 )
 
 // tables are a new mirror's, with a second connection that sees only what is committed.
@@ -272,5 +273,39 @@ func TestOutsideALaterEventTakesASplitBack(t *testing.T) {
 		ts.saveParts(notice)
 		ts.expect("SELECT coalesce(min(dropped_by), 'none') FROM splits JOIN deals USING (deal) WHERE method = 'bank.sell'",
 			"("+step.want+")")
+	}
+}
+
+func TestOutsideAMissingPartIsInSplitsUntilItComes(t *testing.T) {
+	t.Parallel()
+	ts := newTables(t)
+	const splits = "SELECT coalesce(string_agg(dropped_by || certain, ' '), 'none') FROM splits"
+	onlyRecords := paying("cash", 7)
+	onlyRecords.Events, onlyRecords.Postings = nil, nil
+	ts.saveParts(paying("title", 5), onlyRecords)
+	ts.cut("cash", 7)
+	ts.expect(splits, "(cashtrue)")
+	ts.saveParts(paying("cash", 9))
+	ts.expect(splits, "(none)")
+	ts.cut("title", 5)
+	ts.expect(splits, "(titletrue)")
+	ts.cut("cash", 9)
+	ts.expect(splits, "(none)")
+
+	s := newPair().greeted()
+	for _, step := range []struct {
+		ledger string
+		count  *wire.StreamCount
+		deals  []client.Deal
+		want   string
+	}{
+		{"title", &wire.StreamCount{Sent: 2, Commits: 2, Expelled: true}, []client.Deal{saleAtRoot}, "(cashfalse)"},
+		{"cash", &wire.StreamCount{Received: 1}, nil, "(cashfalse)"}, {"cash", &wire.StreamCount{Received: 2}, nil, "(none)"},
+	} {
+		ts.write(s.block(step.ledger, step.count, step.deals...))
+		if err := cmp.Or(ts.commit(t.Context(), s.sieve), ts.wait()); err != nil {
+			t.Fatal(err)
+		}
+		ts.expect(splits, step.want)
 	}
 }

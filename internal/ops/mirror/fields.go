@@ -66,6 +66,7 @@ func (f fields) uuid(reference string) fields {
 // The kinds of array.
 const (
 	texts      = pgtype.TextOID
+	booleans   = pgtype.BoolOID
 	bigints    = pgtype.Int8OID
 	timestamps = pgtype.TimestamptzOID
 	jsonbs     = pgtype.JSONBOID

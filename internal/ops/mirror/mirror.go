@@ -134,6 +134,8 @@ type pass struct {
 	spare bool
 	// unsaved is set while the sieve is ahead of the database, and level once the user has been told that it has caught up.
 	unsaved, level bool
+	// leavesOut is set once the user has been told that some deals are left out.
+	leavesOut bool
 }
 
 func (p *pass) run(ctx context.Context) error {
@@ -203,7 +205,12 @@ func (p *pass) step(ctx context.Context) error {
 	if err := p.listAll(ctx); err != nil {
 		return err
 	}
-	p.db.write(p.sieve.sift())
+	through := p.sieve.sift()
+	p.db.write(through)
+	if len(through.leftOut) > 0 && !p.leavesOut {
+		p.leavesOut = true
+		p.Note("Deals that may have a part from before another ledger's first changes are left out. Records and balances count them.")
+	}
 	if p.sieve.Begun && !p.sieve.whole() {
 		return p.db.send(ctx)
 	}
@@ -257,7 +264,7 @@ func (p *pass) take(ctx context.Context, ledger string) error {
 		return fmt.Errorf("%w. With --skip-pruned, the mirror goes on without those deals", err)
 	}
 	p.Note("The deals of %s from height %d on have been pruned, and some will be missing.", ledger, l.Cursor.Height+1)
-	*l = *newLane() // Its held parts would give the tables figures from before the gap.
+	p.sieve.skip(ledger)
 	return nil
 }
 
@@ -266,6 +273,7 @@ func (p *pass) undo(ctx context.Context, ledger string, from client.Cursor) erro
 	p.db.forgetState(ledger)
 	undone, err := p.db.undo(ctx, ledger, from.Height)
 	if err == nil {
+		p.sieve.markLost(ledger, from.Height)
 		p.sieve.Lanes[ledger].rewind(from, undone)
 	}
 	return err

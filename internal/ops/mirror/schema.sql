@@ -75,6 +75,26 @@ CREATE TABLE balances (
     balance bigint NOT NULL
 ) WITH (fillfactor = 70);
 
+-- Where each part of a deal across ledgers is.
+CREATE TABLE parts (
+    deal   uuid NOT NULL,
+    ledger text NOT NULL,
+    height bigint NOT NULL
+);
+CREATE INDEX ON parts (deal);
+ALTER TABLE parts REPLICA IDENTITY FULL;
+
+-- The parts that the mirror has seen a cut take away, and those that it cannot rule out until a ledger reaches a batch.
+CREATE TABLE lacking (
+    deal    uuid,
+    ledger  text,
+    certain boolean NOT NULL,
+    peer    text,
+    sent    boolean,
+    batch   bigint,
+    PRIMARY KEY (deal, ledger)
+);
+
 -- A row that an index of the owner's cannot hold goes to one of these. A query of the parent reads it, but no index is inherited.
 CREATE TABLE deals_unindexed (PRIMARY KEY (deal)) INHERITS (deals);
 CREATE TABLE events_unindexed () INHERITS (events);
@@ -86,13 +106,18 @@ ALTER TABLE postings_unindexed REPLICA IDENTITY FULL;
 CREATE TABLE records_unindexed (PRIMARY KEY (key)) INHERITS (records);
 CREATE TABLE balances_unindexed (PRIMARY KEY (key)) INHERITS (balances);
 
--- The parts of committed deals that a ledger or an outside system lacks now. A later event takes a split back.
+-- The parts of committed deals that a ledger or an outside system lacks now, or may lack. A later event takes a split back.
 CREATE VIEW splits AS
-SELECT DISTINCT split.deal, split.data->>'dropped_by' AS dropped_by
-FROM events split
-WHERE split.contract = '' AND split.name = 'split' AND NOT EXISTS (
-    SELECT FROM events later
-    WHERE later.deal = split.deal AND later.ledger = split.ledger AND later.contract = ''
-        AND (later.height, later.position, later.number) > (split.height, split.position, split.number)
-        AND (later.name = 'mended' AND later.data->'applied_by' = split.data->'dropped_by'
-            OR later.name = 'booked' AND later.data->'order' = split.data->'order'));
+SELECT deal, dropped_by, bool_or(certain) AS certain FROM (
+    SELECT deal, ledger AS dropped_by, certain FROM lacking WHERE deal IN (SELECT deal FROM deals)
+    UNION ALL
+    SELECT split.deal, split.data->>'dropped_by', true
+    FROM events split
+    WHERE split.contract = '' AND split.name = 'split' AND NOT EXISTS (
+        SELECT FROM events later
+        WHERE later.deal = split.deal AND later.ledger = split.ledger AND later.contract = ''
+            AND (later.height, later.position, later.number) > (split.height, split.position, split.number)
+            AND (later.name = 'mended' AND later.data->'applied_by' = split.data->'dropped_by'
+                OR later.name = 'booked' AND later.data->'order' = split.data->'order'
+                    AND split.data->>'verb' IS DISTINCT FROM 'cancel'))) AS named
+GROUP BY deal, dropped_by;

@@ -35,7 +35,9 @@ type lane struct {
 	Cursor client.Cursor
 	Time   time.Time
 	Counts map[string]count
-	Held   []*part
+	// Beginning has no height until a block has been read.
+	Beginning beginning
+	Held      []*part
 	// Sendings are the blocks whose commits have not all been seen to arrive, oldest first.
 	Sendings []sending
 	// Latest has the ledger's own figure for each balance that has a posting in Held.
@@ -46,6 +48,8 @@ type lane struct {
 	Prefixes []string
 	// Unsure is set while any batch may have commits that no block has been seen to send: at the start, and after a cut.
 	Unsure bool
+	// Reached has the last batch that each end was seen to have.
+	Reached map[end]uint64
 
 	// target, if it is set, is a height up to which every deal must be through before the tables are whole.
 	target uint64
@@ -59,13 +63,16 @@ type lane struct {
 type count struct {
 	Sent, Received uint64
 	Expelled       bool
-	// Levelling is set while a cut's lost commits are being sent again. Those of the batches received may then be still to come.
+	// Levelling is set while a cut's lost commits are being sent again, or a fence holds one. Those of the batches received
+	// may then be still to come.
 	Levelling bool
 }
 
 type sending struct {
 	Height  uint64
 	Batches map[string]batches
+	// Holders are the peers to which the block surely sent commits.
+	Holders []string
 }
 
 // batches are those above After, up to Last.
@@ -77,6 +84,12 @@ type part struct {
 	Ledger string
 	Height uint64
 	TimeMs int64
+	// Levelled is set if its commit may have been sent again after a cut, and Settled if no batch has brought that.
+	Levelled, Settled bool
+	// Unread are the ledgers that may have a part of its deal in a block that will not be read.
+	Unread []string
+	// Lacks is by ledger.
+	Lacks map[string]lack
 	// needed is set if a listing may show some of its deal.
 	needed bool
 }
@@ -96,9 +109,13 @@ func (s *sieve) add(ledger string, block *client.ChangedBlock) {
 	l.Cursor, l.Time, l.caughtUp = block.At.Cursor, block.At.Time, block.CaughtUp
 	l.Listed = l.Listed && block.ListAgain == ""
 	counts, sent := make(map[string]count, len(block.Streams)), map[string]batches{}
+	var holders []string
 	for _, c := range block.Streams {
 		counts[c.Ledger] = count{c.Sent, c.Received, c.Expelled, c.Levelling}
 		last := c.Commits
+		if last > 0 {
+			holders = append(holders, c.Ledger)
+		}
 		if l.Unsure {
 			last = c.Sent
 		}
@@ -106,15 +123,22 @@ func (s *sieve) add(ledger string, block *client.ChangedBlock) {
 			sent[c.Ledger] = batches{before, last}
 		}
 	}
+	earlier := l.Counts
 	l.Counts = counts
+	l.begin(block)
+	l.noteCounts()
 	if len(sent) > 0 {
-		l.Sendings = append(l.Sendings, sending{height, sent})
+		l.Sendings = append(l.Sendings, sending{height, sent, holders})
 	}
 	for _, deal := range block.Deals {
 		if deal.IsNotice() { // Its commit came in this batch, or in an earlier one.
 			deal.Batch = counts[deal.Root].Received
 		}
-		l.Held = append(l.Held, &part{Deal: deal, Ledger: ledger, Height: height, TimeMs: block.At.Time.UnixMilli()})
+		l.Held = append(l.Held, &part{
+			Deal: deal, Ledger: ledger, Height: height, TimeMs: block.At.Time.UnixMilli(),
+			Levelled: earlier[deal.Root].Levelling || counts[deal.Root].Levelling,
+			Settled:  deal.Batch == settledBatch && !deal.IsNotice() && (earlier[deal.Root].Received > 0 || counts[deal.Root].Received == 0),
+		})
 		for _, posting := range deal.Postings {
 			put(&l.Latest, posting.Key, posting.Balance)
 		}
@@ -237,12 +261,16 @@ func (l *lane) holdDependents(waiting map[string]bool) (more bool) {
 // sifted is what may be shown now.
 type sifted struct {
 	parts []*part
+	// leftOut has the references of the deals that only change the state, since the mirror may lack a part of them.
+	leftOut map[string]bool
 	// records and balances have only the last change to each key, of the ledgers that are listed.
 	records  map[string]record
 	balances map[string]client.BalanceChange
+	// lacks is by deal.
+	lacks map[string][]lack
 }
 
-// record has no JSON if it is gone, and no deal if it was listed.
+// record has no JSON if it is gone, and no deal if it was listed or its deal is left out.
 type record struct {
 	json   []byte
 	height uint64
@@ -251,6 +279,7 @@ type record struct {
 
 // sift lets through every deal that need not wait.
 func (s *sieve) sift() *sifted {
+	s.noteSendings()
 	waiting := s.incomplete()
 	for more := len(waiting) > 0; more; {
 		more = false
@@ -260,9 +289,11 @@ func (s *sieve) sift() *sifted {
 	}
 	s.holdNotices(waiting)
 	out := &sifted{records: map[string]record{}, balances: map[string]client.BalanceChange{}}
+	s.judge(waiting, out)
 	for _, name := range slices.Sorted(maps.Keys(s.Lanes)) {
 		s.Lanes[name].release(waiting, out)
 	}
+	out.parts = slices.DeleteFunc(out.parts, func(p *part) bool { return out.leftOut[p.Reference] })
 	return out
 }
 
@@ -288,8 +319,12 @@ func (l *lane) release(waiting map[string]bool, out *sifted) {
 	if l.Listed {
 		maps.Copy(out.balances, l.unposted)
 		for _, p := range out.parts[first:] {
+			writer := p.Reference
+			if out.leftOut[writer] {
+				writer = ""
+			}
 			for _, r := range p.Records {
-				out.records[r.Key] = record{r.JSON, p.Height, p.Reference}
+				out.records[r.Key] = record{r.JSON, p.Height, writer}
 			}
 			for _, posting := range p.Postings {
 				out.balances[posting.Key] = client.BalanceChange{Balance: l.Latest[posting.Key] - net[posting.Key]}
@@ -401,5 +436,8 @@ func (l *lane) rewind(to client.Cursor, undone map[string]int64) {
 		l.Latest[key] -= undone[key]
 	}
 	sendings := slices.DeleteFunc(l.Sendings, func(sent sending) bool { return sent.Height >= to.Height })
-	*l = lane{Cursor: to, Time: l.Time, Held: l.Held, Sendings: sendings, Latest: l.Latest, Unsure: true}
+	if l.Beginning.Height >= to.Height {
+		l.Beginning = beginning{}
+	}
+	*l = lane{Cursor: to, Time: l.Time, Beginning: l.Beginning, Held: l.Held, Sendings: sendings, Latest: l.Latest, Unsure: true}
 }

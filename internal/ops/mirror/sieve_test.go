@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
+	"time"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/wire"
@@ -82,7 +83,8 @@ func (m *model) apply(deal client.Deal, block *client.ChangedBlock) {
 func (m *model) block(name string, deals int) {
 	m.heights[name]++
 	height := m.heights[name]
-	block := &client.ChangedBlock{At: client.Moment{Height: height, Cursor: client.Cursor{Height: height}}, CaughtUp: true}
+	at := client.Moment{Height: height, Time: time.UnixMilli(0), Cursor: client.Cursor{Height: height}}
+	block := &client.ChangedBlock{At: at, CaughtUp: true}
 	for _, root := range names {
 		in := [2]string{root, name}
 		for len(m.flying[in]) > 0 && (deals == 0 || m.IntN(4) > 0) {
@@ -155,11 +157,18 @@ func (c *copyOf) step(name string, blocks int) {
 	for key, b := range out.balances {
 		c.tables[key] = b.Balance
 	}
+	sums := map[string]int64{}
 	for _, p := range out.parts {
 		if c.shown[p.Ledger+p.Reference] {
 			c.Fatalf("deal %s comes twice", p.Reference)
 		}
 		c.shown[p.Ledger+p.Reference] = true
+		sums[p.Reference] += p.Postings[0].Amount
+	}
+	for reference, sum := range sums {
+		if sum != 0 {
+			c.Fatalf("half of deal %s is stored", reference)
+		}
 	}
 	if c.sieve.whole() {
 		c.commit()
