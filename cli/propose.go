@@ -131,7 +131,7 @@ func (app App) proposalFor(concerns concern, use, short, example string, argumen
 		expires := time.Now().Add(*lifetime)
 		for _, now := range named {
 			if now.Withheld && !slices.Contains(draftedFromOutline, command.Name()) {
-				return errWithheld(now.Inspection)
+				return watch.ErrWithheld(now.Inspection)
 			}
 			now.named, now.all = named, all
 			proposal := &wire.Proposal{Ledger: now.Ledger}

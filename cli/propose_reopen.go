@@ -9,8 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/cut"
@@ -28,12 +26,6 @@ func whyClosed(now *wire.Inspection) []string {
 		return nil
 	}
 	return watch.WhyClosed(cut.Name(now.Cut.Header), now)
-}
-
-func errWithheld(now *wire.Inspection) error {
-	why := fmt.Sprintf("%s %s. Until it is reopened only its validators read it, so give --validator in place of --as",
-		now.Ledger, strings.Join(whyClosed(now), "; it "))
-	return &client.Error{Kind: client.ErrRefused, Code: contract.Unavailable, Ledger: now.Ledger, Reason: why}
 }
 
 func (app App) proposeReopening() *cobra.Command {

@@ -276,7 +276,7 @@ func (t *target) operator() (operator client.Signer, ledger string, err error) {
 func (s *session) standing(ctx context.Context, ledger string) (standing, error) {
 	now, err := s.outline(ctx, ledger)
 	if err == nil && now.Withheld {
-		return standing{}, errWithheld(now.Inspection)
+		return standing{}, watch.ErrWithheld(now.Inspection)
 	}
 	return now, err
 }

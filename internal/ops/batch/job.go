@@ -20,6 +20,8 @@ type Job struct {
 	claim  claim
 	// unanswered is why the file could not be checked.
 	unanswered error
+	// committed are the lines that have been reported as such.
+	committed []*Line
 }
 
 // Begin checks a file against the ledgers, and gives it its name. It fails if the file must not be sent. If it cannot find
@@ -97,7 +99,13 @@ func ahead[T any](work func() (T, error)) func() (T, error) {
 
 // Send reports every line, unless it returns an error. It calls progress each second, and an error of that stops the run too.
 func (j *Job) Send(ctx context.Context, report func(Result, view.Outcome) error, progress func() error) error {
-	count := func(r Result) error { return report(r, j.Tally.add(r)) }
+	count := func(r Result) error {
+		shown := j.Tally.add(r)
+		if shown.Outcome == view.Committed {
+			j.committed = append(j.committed, r.Line)
+		}
+		return report(r, shown)
+	}
 	if j.unanswered != nil {
 		return giveUp(j.claim.lines, j.unanswered, count)
 	}
@@ -109,6 +117,9 @@ func (j *Job) Send(ctx context.Context, report func(Result, view.Outcome) error,
 // Finish is for when the report is safely written. It returns nil only if every line is applied, or in a dry run would commit.
 func (j *Job) Finish(ctx context.Context) error {
 	if j.Tally.isFinal() && !j.sender.Terms.DryRun && !j.sender.OnlyOutcomes {
+		if err := j.findSplit(ctx); err != nil {
+			return err
+		}
 		if err := j.end(ctx); err != nil && j.Tally.byOutcome[view.Split] == 0 {
 			return err
 		}
@@ -116,14 +127,41 @@ func (j *Job) Finish(ctx context.Context) error {
 	return j.Tally.verdict()
 }
 
-// end goes on even after an interrupt. Until it is done, next month's equal lines would pass for paid.
-func (j *Job) end(ctx context.Context) error {
-	err := j.sender.end(ctx, j.claim)
+// findSplit asks again about the lines that have committed, since a participant's cut may have split one after it was reported.
+// The run then stays open, so that the same command gives the outcomes as they now stand.
+func (j *Job) findSplit(ctx context.Context) error {
+	if j.Tally.byOutcome[view.Split] > 0 {
+		return nil
+	}
+	var split *client.Outcome
+	err := despiteInterrupt(ctx, func(ctx context.Context) (err error) {
+		split, err = j.sender.findStatus(ctx, idsOf(j.committed), func(o *client.Outcome) bool { return len(o.DroppedBy) > 0 })
+		return err
+	})
+	switch {
+	case split != nil:
+		return fmt.Errorf("%s has been split since it was reported: %w\nRun the same command again for each line's outcome",
+			split.Id, split.Err())
+	case err != nil:
+		reason := "its lines could not be checked at the end, so run the same command again, which pays nothing twice: " + err.Error()
+		return &client.Error{Kind: client.ErrUnknown, Code: client.CodePending, Reason: reason}
+	}
+	return nil
+}
+
+func despiteInterrupt(ctx context.Context, step func(context.Context) error) error {
+	err := step(ctx)
 	if err != nil && ctx.Err() != nil {
 		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), client.DefaultPatience)
 		defer cancel()
-		err = j.sender.end(grace, j.claim)
+		return step(grace)
 	}
+	return err
+}
+
+// end goes on even after an interrupt. Until it is done, next month's equal lines would pass for paid.
+func (j *Job) end(ctx context.Context) error {
+	err := despiteInterrupt(ctx, func(ctx context.Context) error { return j.sender.end(ctx, j.claim) })
 	if err == nil {
 		return nil
 	}

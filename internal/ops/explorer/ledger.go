@@ -144,7 +144,7 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 	for _, r := range inspection.GetRoots() {
 		l.Roots = append(l.Roots, rootHolds{r.Root, r.All.GetLocks(), r.All.GetInserts(), r.All.GetReservations(), r.OldestMs})
 	}
-	l.KeysKnown = l.Inspected && len(l.Roots) == 0
+	l.KeysKnown = l.Inspected && !inspection.GetWithheld() && len(l.Roots) == 0
 	if auditor && len(l.Roots) > 0 {
 		l.Abridged = health.Flight.Holds > listedHolds
 		l.addKeys(ctx, config)

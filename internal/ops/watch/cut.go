@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/rule"
@@ -244,4 +246,11 @@ func (h *Health) waitsFor(root string) bool {
 	return slices.ContainsFunc(h.Inspection.Roots, func(held *wire.RootHolds) bool {
 		return held.Root == root && held.OldestMs > stuckAfter.Milliseconds()
 	})
+}
+
+// ErrWithheld refuses a question that the outline of a closed ledger cannot answer.
+func ErrWithheld(now *wire.Inspection) error {
+	why := fmt.Sprintf("%s %s. Until it is reopened only its validators read it, so give --validator in place of --as",
+		now.Ledger, strings.Join(WhyClosed(cut.Name(now.GetCut().GetHeader()), now), "; it "))
+	return &client.Error{Kind: client.ErrRefused, Code: contract.Unavailable, Ledger: now.Ledger, Reason: why}
 }

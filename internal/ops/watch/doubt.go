@@ -34,6 +34,9 @@ func InDoubt(
 	if err != nil {
 		return nil, err
 	}
+	if witness.Withheld {
+		return nil, ErrWithheld(witness.Inspection)
+	}
 	for _, held := range witness.Roots {
 		if root != "" && held.Root != root || held.OldestMs < age.Milliseconds() {
 			continue

@@ -333,6 +333,9 @@ func (h *Health) addFlight(ctx context.Context, c *client.Client, signer client.
 		h.problem("%v", err)
 	default:
 		h.judgeFlight(inspection.Inspection)
+		if inspection.Withheld { // It has not said what it holds.
+			h.Flight = nil
+		}
 	}
 }
 
