@@ -1,4 +1,4 @@
-.PHONY: build test race faults soak mutants profile lint generate release sdk test-web test-outside solidity example-ports
+.PHONY: build test test-all race faults soak mutants profile lint generate release sdk test-web test-outside solidity example-ports
 
 VERSION = $(shell git describe --tags --always --dirty --match 'v[0-9]*')
 RELEASE = calltree-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
@@ -6,7 +6,15 @@ RELEASE = calltree-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 build:
 	go build -o bin/ ./cmd/...
 
+# These packages start processes, or search through many seeds.
+LONG = cli cmd/calltree docs examples internal/migrate internal/order/% internal/scenario/% internal/storage internal/testing/fleet \
+	internal/testing/sim% internal/validator internal/validator/shipment internal/validator/snapshot
+
 test:
+	@go test -short $(filter-out $(addprefix $(shell go list -m)/,$(LONG)),$(shell go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}' ./...))
+	@echo 'Those are the quick tests. make test-all runs the rest too, in about two hours of CPU time.'
+
+test-all:
 	go test -timeout 30m ./...
 	@echo 'Tests that need other programs are run by make test-outside and make test-web.'
 

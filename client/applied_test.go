@@ -16,6 +16,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -155,6 +156,7 @@ func TestStatusNeverTakesBackApplied(t *testing.T) {
 
 // A participant's cut has lost the commit, and the root has accepted that cut. Its word that the commit was applied never came.
 func TestWhatWasHeardDoesNotOverrideARootThatHasTakenAppliedBack(t *testing.T) {
+	long.Test(t)
 	p := newParticipants(t)
 	applied := p.commit()
 	p.hear("port", p.head(p.port, "cash", 10))

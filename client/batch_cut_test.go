@@ -7,11 +7,13 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/batch"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/wire"
 )
 
 // The first line has been reported when the cut comes, and the third waits behind the second, which is never applied.
 func TestABatchPassesNoLineThatACutHasLost(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := newScript(t)
 	s.decide = func(call *request.Call) *wire.Fault {

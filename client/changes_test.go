@@ -18,6 +18,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
@@ -169,6 +170,7 @@ func (l changeLiar) Changes(
 }
 
 func TestTwoLiarsCanNeitherAddNorHideAChange(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	type page = wire.ChangePage
 	type reply = wire.ChangesResponse

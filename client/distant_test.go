@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
 )
@@ -45,6 +46,7 @@ func (d distant) Follow(
 }
 
 func TestADistantFollowerKeepsUp(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, ms := range []int{300, 550, 950, 1500} {
 		roundTrip := time.Duration(ms) * time.Millisecond

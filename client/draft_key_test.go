@@ -7,6 +7,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/wire"
 )
 
@@ -23,6 +24,7 @@ func TestACoSignersKeyReplacesItsEarlierSignature(t *testing.T) {
 }
 
 func TestADraftWithARetiredSignatureStillGetsItsOwnOutcome(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := newScript(t)
 	c := s.client()

@@ -12,6 +12,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/wire"
 )
 
@@ -70,6 +71,7 @@ func (f *failing) Sign(random io.Reader, digest []byte, options crypto.SignerOpt
 }
 
 func TestACallAndAReadWhoseKeyHangsAreRefused(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c, hung := newScript(t).client(), client.Signer{Name: bob.Name, Key: &failing{Signer: bob.Key, ended: t.Context().Done()}}
 	pending := c.Submit(pay("hung", hung))

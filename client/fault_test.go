@@ -16,6 +16,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
@@ -62,6 +63,7 @@ func (d *door) forgery(item *wire.Item, certify func(header []byte) *wire.Certif
 
 // Seat 0 is named as the leader, and seat 1 comes after it, so a client meets both.
 func TestTwoFaultyValidatorsChangeNoOutcome(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, spoil := range map[string]func(*door){
 		"dead":      func(d *door) { d.stop() },

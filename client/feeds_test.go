@@ -16,6 +16,7 @@ import (
 	"harbourline.example/calltree/client/internal/dial"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
 )
@@ -121,6 +122,7 @@ func TestAFollowerThatHasCaughtUpAsksForNothingMore(t *testing.T) {
 }
 
 func TestTwoLiarsCanHideNothingInTheirStreams(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, lie := range map[string]func(context.Context, *wire.HistoryResponse){
 		"a block is left out": func(_ context.Context, page *wire.HistoryResponse) {

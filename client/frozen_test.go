@@ -19,6 +19,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -111,6 +112,7 @@ var frozenReaders = map[string]func(context.Context, *client.Client) error{
 }
 
 func TestAReaderThatWasFrozenDoesNotBlameTheLedger(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const variable = "CALLTREE_TEST_FROZEN_READER"
 	if method, genesis, isReader := strings.Cut(os.Getenv(variable), " "); isReader {

@@ -12,10 +12,12 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/validator/pool"
 )
 
 func TestALedgerThatMakesNoBlocksIsSentNoMoreCalls(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := newScript(t)
 	var back atomic.Bool
@@ -65,6 +67,7 @@ func wantUnsentOnceStopped(t *testing.T, s *script, c *client.Client) {
 }
 
 func TestACallThatReachesNoValidatorEndsWithItsPatience(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := newScript(t)
 	wantUnsentOnceStopped(t, s, s.client())

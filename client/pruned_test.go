@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
@@ -91,6 +92,7 @@ func firstError[T any](items iter.Seq2[T, error]) error {
 }
 
 func TestHistoryWaitsForAsLongAsItsContextAllows(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const outage = 3 * client.DefaultPatience
 	for limit, outlasts := range map[time.Duration]bool{0: false, outage / 2: false, 2 * outage: true} {
@@ -130,6 +132,7 @@ func TestAStatementWaitsForTheOneValidatorThatHasKeptIt(t *testing.T) {
 }
 
 func TestAQuietMembersPlaceMovesOnAndKeepsItsMark(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s, other := newScript(t), newScript(t)
 	c := s.client()

@@ -14,6 +14,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator/api"
 	"harbourline.example/calltree/internal/validator/archive"
@@ -95,6 +96,7 @@ func (m marker) History(
 }
 
 func TestHistoryIsWholeWhateverMarksSomeValidatorsGive(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	none := func(page *wire.HistoryResponse) { page.Marks = nil }
 	for name, c := range map[string]struct {

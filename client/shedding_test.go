@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/testing/knownbug"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/validator/throttle"
 )
 
@@ -239,6 +240,7 @@ func withCrowds(t *testing.T, test func(*testing.T, *crowd)) {
 var crowds = flag.Int("crowds", 2, "how many seeds the model of shedding is run with")
 
 func TestASiteThatTakesCapacityWithItLeavesTheRestOnTime(t *testing.T) {
+	long.Test(t)
 	withCrowds(t, func(t *testing.T, c *crowd) {
 		trip, capacity := c.trip, c.capacity
 		c.loseSite()
@@ -254,6 +256,7 @@ func TestASiteThatTakesCapacityWithItLeavesTheRestOnTime(t *testing.T) {
 }
 
 func TestALittleTooLittleCapacityIsNotLearntAsUsual(t *testing.T) {
+	long.Test(t)
 	withCrowds(t, func(t *testing.T, c *crowd) {
 		c.run(15 * time.Second)
 		c.capacity, c.patience = 9300, 0
@@ -276,6 +279,7 @@ func TestWhatIsTakenJustAfterCapacityFallsIsOnTime(t *testing.T) {
 }
 
 func TestASiteThatOnlyAddsDistanceCostsNoCall(t *testing.T) {
+	long.Test(t)
 	withCrowds(t, func(t *testing.T, c *crowd) {
 		c.loseSite()
 		c.capacity = 13_000
@@ -284,6 +288,7 @@ func TestASiteThatOnlyAddsDistanceCostsNoCall(t *testing.T) {
 }
 
 func TestSheddingEndsThoughADelayThatNobodyMeasuresStays(t *testing.T) {
+	long.Test(t)
 	withCrowds(t, func(t *testing.T, c *crowd) {
 		c.run(15 * time.Second)
 		c.changeLeaders(5 * time.Second)

@@ -20,6 +20,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 )
@@ -100,6 +101,7 @@ func readLongStatement(t *testing.T) {
 }
 
 func TestAChangeThatIsLeftOutIsNoticed(t *testing.T) {
+	long.Test(t)
 	without := func(n int) func(*wire.PostingsResponse) {
 		return func(r *wire.PostingsResponse) {
 			at := (n + len(r.Excerpts)) % len(r.Excerpts)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"harbourline.example/calltree/internal/testing/long"
 )
 
 var branchSeeds = flag.Uint64("branches", 400, "how many random parallel trees to try")
@@ -91,6 +93,7 @@ func (b *branch) advance(credited map[string]bool) (finished bool) {
 }
 
 func TestARandomParallelTreeCommitsExactlyIfItsCreditsCanCoverItsDebits(t *testing.T) {
+	long.Test(t)
 	const balances = 4
 	endings := map[string]int{}
 	for seed := range *branchSeeds {

@@ -16,6 +16,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/wire"
@@ -47,6 +48,7 @@ func (w portWorld) refounded(t *testing.T) portWorld {
 }
 
 func TestALedgerTakesOverItsPredecessorsPorts(t *testing.T) {
+	long.Test(t)
 	old := newPortWorld(t)
 	booked, writtenOff, owed := old.try("booked"), old.try("written-off"), old.try("owed")
 	old.carry()

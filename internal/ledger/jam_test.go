@@ -8,6 +8,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -54,6 +55,7 @@ func (w *world) restart(name string) {
 }
 
 func TestAJamForgetsNoAcknowledgement(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newWorld(t, "", nil)
 	a, b := w.ledger("a"), w.ledger("b")
@@ -81,6 +83,7 @@ func TestAJamForgetsNoAcknowledgement(t *testing.T) {
 }
 
 func TestAJamForgetsNoAbort(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newWorld(t, "", nil)
 	w.cut["c>b"] = true
@@ -95,6 +98,7 @@ func TestAJamForgetsNoAbort(t *testing.T) {
 }
 
 func TestAJamForgetsNoVoteOrFailure(t *testing.T) {
+	long.Test(t)
 	for name, script := range map[string]string{
 		"a failure": "call b [ call c [ ] ]",
 		"a vote":    "call d [ call b [ put k 1 call c [ ] ] ]",
@@ -117,6 +121,7 @@ func TestAJamForgetsNoVoteOrFailure(t *testing.T) {
 }
 
 func TestAJamForgetsNoRefusalOfACall(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newWorld(t, "", nil)
 	w.jam("b", "a")
@@ -128,6 +133,7 @@ func TestAJamForgetsNoRefusalOfACall(t *testing.T) {
 }
 
 func TestARootHearsAfterAJamOfAPartThatItDidNotKnowOf(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	w := newWorld(t, "", &wire.Limits{StreamWindowBytes: 1000})
 	b, c, d := w.ledger("b"), w.ledger("c"), newRogue(w)
@@ -148,6 +154,7 @@ func TestARootHearsAfterAJamOfAPartThatItDidNotKnowOf(t *testing.T) {
 
 // Each ledger takes the other's backlog in two parts, and so uses up its one acknowledgement on the first.
 func TestStreamsThatAreJammedBothWaysHeal(t *testing.T) {
+	long.Test(t)
 	for name, first := range map[string]uint64{"that ends the jam": limits.JamBatches - 100, "that frees too little": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

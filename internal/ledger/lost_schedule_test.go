@@ -5,6 +5,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/wire"
 )
 
@@ -25,6 +26,7 @@ func (w cutWorld) runsAt(height uint64) bool {
 }
 
 func TestAVersionRunsOnlyUntilTheHeightOfASuccessorThatACutHasLost(t *testing.T) {
+	long.Test(t)
 	const due, later = 200, 300
 	type proposals = []*wire.Proposal
 	next := proposals{builtInVersion(2, due)}

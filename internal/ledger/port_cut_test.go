@@ -8,6 +8,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/wire"
@@ -19,6 +20,7 @@ func (w portWorld) cutPortsLedger(kept testbed.Checkpoint) {
 }
 
 func TestAPortIsInTheInventoryAndTakesNoReportBeforeItIsConfirmed(t *testing.T) {
+	long.Test(t)
 	w := newPortWorld(t)
 	b, id := w.ledger("b"), w.try("x")
 	w.End = func(port.Order) bool { return false }
@@ -178,6 +180,7 @@ var endingsOfASale = map[string]struct {
 }
 
 func TestEveryEndingOfATreeListsOneConfirmOrCancel(t *testing.T) {
+	long.Test(t)
 	for name, ending := range endingsOfASale {
 		t.Run(name, func(t *testing.T) {
 			w := newSale(t)

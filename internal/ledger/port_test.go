@@ -13,6 +13,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/outside"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/port"
@@ -289,6 +290,7 @@ func TestATreeThatIsSettledAsAnAbortIsNeverCalledBooked(t *testing.T) {
 
 // The outside system carries ten orders in 50 ms, which is 100 deals a second.
 func TestFiveTimesWhatAPortCanCarryKeepsItsRate(t *testing.T) {
+	long.Test(t)
 	w := newPortWorld(t)
 	w.restarts = false
 	const ticks, settled = 500, 200
@@ -329,6 +331,7 @@ func TestOpenOrdersAreCapped(t *testing.T) {
 
 // Its window is then far too large. It must find the new rate within 20 s.
 func TestAPortThatSlowsDownFindsItsNewRate(t *testing.T) {
+	long.Test(t)
 	w := newPortWorld(t)
 	w.restarts = false
 	var booked []uint64

@@ -7,6 +7,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -24,6 +25,7 @@ func (w cutWorld) cutBesideLiar(kept testbed.Checkpoint, steps ...*ledgerpb.Leve
 }
 
 func TestAFaultyPeerUsesUpNoIDThoughItTriesManyTags(t *testing.T) {
+	long.Test(t)
 	w := newCutWorld(t, nil)
 	kept := w.ledger("a").Checkpoint()
 	w.submit(w.call("sale", "a", "call c [ put k 1 ]"))

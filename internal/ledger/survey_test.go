@@ -14,6 +14,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -124,6 +125,7 @@ func TestASampleIsBoundedAndSaysWhetherItIsWhole(t *testing.T) {
 }
 
 func TestTimersPastTheLimitAreSampled(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	store := &sortedKeys{value: hold.Record(testbed.Encode(&ledgerpb.SetTimer{Method: "m"}))}
 	for i := range limits.SurveyTimers {

@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -31,6 +32,7 @@ func TestTimersAreInTheInventoryAndNoneFiresBeforeItIsConfirmed(t *testing.T) {
 }
 
 func TestATimerThatAnUnheardPeerMayHaveRunDoesNotFireAgain(t *testing.T) {
+	long.Test(t)
 	for _, running := range []bool{false, true} {
 		w := newTimerWorld(t)
 		a := w.ledger("a")

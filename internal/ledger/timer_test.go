@@ -16,6 +16,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -218,6 +219,7 @@ func TestAFiringKeepsItsAge(t *testing.T) {
 }
 
 func TestTimersCatchUpSlowlyAfterALeap(t *testing.T) {
+	long.Test(t)
 	const hourMs = 3600_000
 	w := newTimerWorld(t)
 	w.submit(w.call("set", "a", fmt.Sprintf("at soon 60000 [ add n 1 ] at later %d [ add n 10 ]", hourMs)))

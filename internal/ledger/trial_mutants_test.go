@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"testing"
 
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/overlay"
 )
 
@@ -31,6 +32,7 @@ var trialMutants = []struct{ name, file, text, wrong string }{
 
 // Planting one takes a build, so only `make mutants` plants them all.
 func TestBugsInTheChecksOfATrialAreCaught(t *testing.T) {
+	long.Test(t)
 	for i, m := range trialMutants {
 		t.Run(m.name, func(t *testing.T) {
 			edit := overlay.Edit{File: m.file, Text: m.text, Wrong: m.wrong}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/outside"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/port"
@@ -172,6 +173,7 @@ func crewFor(seed int) testbed.Crew {
 }
 
 func TestThreadsChangeNoResult(t *testing.T) {
+	long.Test(t)
 	for seed := range *throngSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			g := newThrong(t, seed, crewFor(seed))

@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -37,6 +38,7 @@ func (g *throng) cutBack(place int, kept testbed.Checkpoint, terms ledger.CutTer
 
 // Two ledgers, or one twice, lose some blocks under load. Each peer accepts a cut when it likes.
 func TestThreadsChangeNoResultThroughCuts(t *testing.T) {
+	long.Test(t)
 	const rounds, firstCut, secondCut = 48, 8, 24
 	for seed := range *throngSeeds / 3 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -78,6 +80,7 @@ func TestThreadsChangeNoResultThroughCuts(t *testing.T) {
 
 // A lease of d's lapses on a and on c while the clocks of b fall behind, and those are later put right.
 func TestThreadsChangeNoResultWhileClocksDiffer(t *testing.T) {
+	long.Test(t)
 	const rounds, putRight = 36, 28
 	refusals := 0
 	for seed := range *throngSeeds / 3 {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -164,6 +165,7 @@ func (o *orders) search(done uint64) {
 }
 
 func TestARandomTreeEndsTheSameInEveryOrderOfArrival(t *testing.T) {
+	long.Test(t)
 	kinds := map[string]int{}
 	for seed := range *branchSeeds / 4 {
 		root, first := tight(rand.New(rand.NewPCG(seed, 2)))

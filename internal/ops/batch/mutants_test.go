@@ -3,10 +3,12 @@ package batch
 import (
 	"testing"
 
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/overlay"
 )
 
 func TestTheSearchFindsEachRuleThatIsTakenOut(t *testing.T) {
+	long.Test(t)
 	if testing.Short() {
 		t.Skip("each compiles the package again")
 	}

@@ -18,6 +18,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/view"
+	"harbourline.example/calltree/internal/testing/long"
 )
 
 var (
@@ -28,6 +29,7 @@ var (
 // A clerk runs one file many times under one name, with any flags, through kills, outages and cuts. No line is ever paid twice,
 // a run that succeeds has had every line applied, and once the faults are over the first command gives every line an outcome.
 func TestUnderOneNameEachLineIsPaidAtMostOnce(t *testing.T) {
+	long.Test(t)
 	certified()
 	seen := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seeds && !t.Failed(); seed++ {

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -55,6 +56,7 @@ func TestWastefulLeadersGoWithinSeconds(t *testing.T) {
 }
 
 func TestHonestLeadersStay(t *testing.T) {
+	long.Test(t)
 	random := rand.New(rand.NewPCG(1, 0))
 	about := func(mean time.Duration) time.Duration { return time.Duration(random.ExpFloat64() * float64(mean)) }
 	for name, step := range map[string]func(*toy){

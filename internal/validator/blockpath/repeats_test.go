@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -40,6 +41,7 @@ func oldRequests(w *world) map[string]func(n int) pool.Request {
 }
 
 func TestOldRequestsDeposeNobodyAndDelayNoNewOne(t *testing.T) {
+	long.Test(t)
 	forward := func(v *validator, requests []pool.Request) {
 		offer := &nodepb.Offer{Height: 1 << 40}
 		offer.Calls, offer.Queries, offer.Decrees = byKind(requests)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -361,6 +362,7 @@ func TestOnlyACertificateCanStopALedger(t *testing.T) {
 }
 
 func TestEverythingArrivesThroughRandomFaults(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(20) {
 		t.Log("seed", seed)
 		w, random := newWorld(t), rand.New(rand.NewPCG(seed, 0))
