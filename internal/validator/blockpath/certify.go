@@ -172,7 +172,7 @@ func (c *certifier) share(r *round, reading *wire.Reading) {
 
 // notify sends a notice at once to the leader and to those who are in a hurry. For the rest it waits for another message.
 func (c *certifier) notify(audience []mesh.Key, notice *nodepb.Notice) {
-	encoded := encode(notice)
+	encoded := c.encode(notice)
 	for _, to := range audience {
 		message := mesh.Message{To: to, Channel: mesh.Shares, Bytes: encoded}
 		if c.now.After(c.prompt[to]) && !c.isLeader(to) {
@@ -203,6 +203,9 @@ func (c *certifier) hurried() bool {
 }
 
 func (c *certifier) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
+	if !bytes.Equal(notice.GetCut(), c.view.SignedCut) { // Its shares would look like another header of this validator's blocks.
+		return
+	}
 	c.judge.hear(from.Key)
 	if notice.GetReading() != nil {
 		c.clock.hear(from, notice.GetReading())

@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 )
@@ -118,11 +119,19 @@ func (c *core) sendWithin(within time.Duration, to []mesh.Key, channel mesh.Chan
 	if len(to) == 0 {
 		return
 	}
-	encoded := encode(message)
+	encoded := c.encode(message)
 	c.bill(budget.Sent(len(encoded)) * budget.Cost(len(to)))
 	for _, key := range to {
 		c.out.Sends = append(c.out.Sends, mesh.Message{To: key, Channel: channel, Bytes: encoded, Within: within})
 	}
+}
+
+// encode has each notice name the ledger's cut.
+func (c *core) encode(message proto.Message) []byte {
+	if notice, ok := message.(*nodepb.Notice); ok {
+		notice.Cut = c.view.SignedCut
+	}
+	return encode(message)
 }
 
 func (c *core) beginWait() pool.Wait { return pool.Wait{Since: c.now, Height: c.view.Height} }

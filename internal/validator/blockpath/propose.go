@@ -26,6 +26,7 @@ type proposer struct {
 	clock     *clock
 	rotation  *rotation
 	certifier *certifier
+	rollback  *rollback
 	carrier   *carrier
 
 	// proposals have not been executed yet, oldest first.
@@ -202,7 +203,8 @@ func (p *proposer) propose(height uint64) []byte {
 	payload := &wire.Payload{Version: limits.Written(p.view.Format), Handover: p.rotation.handover}
 	payload.Readings = p.clock.propose(p.readings)
 	made := proposal{at: p.now, height: height}
-	if p.view.Unsealed == nil {
+	// A block below one that a witness has shown is of a second history, in which nothing must be decided.
+	if p.view.Unsealed == nil && (!p.rollback.holds() || height > p.rollback.held.GetHeight()) {
 		requests := p.pool.Propose(limits.Requests, min(p.links.room, requestBytes))
 		payload.Calls, payload.Queries, payload.Decrees = byKind(requests)
 		made.bytes, made.switches = payload.SizeVT(), slices.ContainsFunc(payload.Decrees, p.isUpgrade)

@@ -13,6 +13,8 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 
@@ -247,5 +249,22 @@ func TestABlockBelowAWitnessThatNobodyHasSignedIsNotSignedAfterARestart(t *testi
 	r.replay(Record{}, 0, 1, 2, 3, 4, 5, 6)
 	if r.w.run(5 * time.Second); len(r.shared) > 0 || !strings.Contains(r.seat(1).Unreached(r.w.now), "calltree recover") {
 		t.Errorf("seats %v have signed it, and one says %q", r.shared, r.seat(1).Unreached(r.w.now))
+	}
+}
+
+// The others have got to the same height again, after a cut that this validator has missed.
+func TestSharesFromAcrossACutShowNoDivergence(t *testing.T) {
+	r := newReplayed(t)
+	height, digest, absent := r.block.Result.View.Height, certify.HeaderDigest(r.other), r.seat(6)
+	r.replay(Record{}, 6)
+	for seat := range seven.Quorum {
+		v := r.seat(seat)
+		view := *v.view
+		view.SignedCut, v.view = []byte("a cut"), &view
+		notice := &nodepb.Notice{Shares: []*nodepb.Share{{Height: height, Digest: digest[:]}}}
+		v.step(func() { v.send([]mesh.Key{absent.Self}, mesh.Shares, notice) })
+	}
+	if r.w.run(time.Second); absent.err != nil {
+		t.Error(absent.err)
 	}
 }

@@ -168,8 +168,10 @@ func TestALedgerThatWasPutBackWithItsClocksCertifiesNothingBelowAWitness(t *test
 			w.run(2 * time.Second)
 			kept = w.cash.View().Height
 		}
-		w.cash.seat(0).submit("alice", "put")
-		w.run(10 * time.Second)
+		id := w.cash.seat(0).submit("alice", "put")
+		if w.run(10 * time.Second); w.cash.outcomes[id] != nil { // A recovery would have to be told which history to keep.
+			t.Errorf("after the word of %s, a call has been ordered", witness)
+		}
 		if stopped := w.cash.rolledBack(); stopped <= seven.Faulty || w.cash.certificates[kept+1] != nil {
 			t.Errorf("after the word of %s, %d seats have stopped, and block %d is certified: %t",
 				witness, stopped, kept+1, w.cash.certificates[kept+1] != nil)

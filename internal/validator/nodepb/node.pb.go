@@ -210,9 +210,11 @@ type Notice struct {
 	// Beside that: the first height that the sender has neither executed nor found in its log, so that it cannot have signed it.
 	Unreached uint64 `protobuf:"varint,16,opt,name=unreached,proto3" json:"unreached,omitempty"`
 	// These three are sent only by the release of format 4, for its backups, and are ignored.
-	RollCall      uint64 `protobuf:"fixed64,17,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
-	RollAnswer    uint64 `protobuf:"fixed64,18,opt,name=roll_answer,json=rollAnswer,proto3" json:"roll_answer,omitempty"`
-	Changes       uint64 `protobuf:"varint,19,opt,name=changes,proto3" json:"changes,omitempty"`
+	RollCall   uint64 `protobuf:"fixed64,17,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	RollAnswer uint64 `protobuf:"fixed64,18,opt,name=roll_answer,json=rollAnswer,proto3" json:"roll_answer,omitempty"`
+	Changes    uint64 `protobuf:"varint,19,opt,name=changes,proto3" json:"changes,omitempty"`
+	// The digest of the sender's latest cut, if that is of format 7. A height names another block across a cut.
+	Cut           []byte `protobuf:"bytes,200,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +317,13 @@ func (x *Notice) GetChanges() uint64 {
 		return x.Changes
 	}
 	return 0
+}
+
+func (x *Notice) GetCut() []byte {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
 }
 
 // Share is one validator's word on one height.
@@ -1452,7 +1461,7 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"handicapMs\x88\x01\x01\x12\x14\n" +
 	"\x05sheds\x18\x15 \x01(\bR\x05shedsB\r\n" +
 	"\v_contentionB\x0e\n" +
-	"\f_handicap_ms\"\xc5\x02\n" +
+	"\f_handicap_ms\"\xd8\x02\n" +
 	"\x06Notice\x12/\n" +
 	"\x06shares\x18\x01 \x03(\v2\x17.calltree.node.v1.ShareR\x06shares\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x04R\x06wanted\x12.\n" +
@@ -1464,7 +1473,8 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\troll_call\x18\x11 \x01(\x06R\brollCall\x12\x1f\n" +
 	"\vroll_answer\x18\x12 \x01(\x06R\n" +
 	"rollAnswer\x12\x18\n" +
-	"\achanges\x18\x13 \x01(\x04R\achanges\"\xc7\x01\n" +
+	"\achanges\x18\x13 \x01(\x04R\achanges\x12\x11\n" +
+	"\x03cut\x18\xc8\x01 \x01(\fR\x03cut\"\xc7\x01\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
