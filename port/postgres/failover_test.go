@@ -5,11 +5,7 @@ package postgres_test
 import (
 	"context"
 	"errors"
-	"io"
-	"net"
-	"net/url"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -83,29 +79,8 @@ func cancelWait(admin *bank, done <-chan struct{}) (waited bool) {
 	}
 }
 
-// relay passes connections on to a server. Those from before a call of silence then carry nothing, and stay open.
-func relay(t *testing.T, address string) (through string, silence func()) {
-	to, listener := must(url.Parse(address)), must(net.Listen("tcp", "127.0.0.1:0"))
-	t.Cleanup(func() { listener.Close() })
-	var age atomic.Int64
-	go func() {
-		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-			far, born := must(net.Dial("tcp", to.Host)), age.Load()
-			context.AfterFunc(t.Context(), func() { near.Close(); far.Close() })
-			go func() { _, _ = io.Copy(near, far) }()
-			go func() {
-				buffer := make([]byte, 1<<16)
-				for n, err := near.Read(buffer); err == nil && age.Load() == born; n, err = near.Read(buffer) {
-					_, _ = far.Write(buffer[:n])
-				}
-			}()
-		}
-	}()
-	return strings.Replace(address, to.Host, listener.Addr().String(), 1), func() { age.Add(1) }
-}
-
 func anAuditOutlastsSilentConnections(b *bank) {
-	address, silence := relay(b.t, b.address)
+	address, silence := server.Relay(b.t, b.address)
 	b.reopen(address)
 	must(b.Books(b.t.Context(), connector.Inquiry{}))
 	silence()

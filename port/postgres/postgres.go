@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"harbourline.example/calltree/internal/failover"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/port/connector"
 	"harbourline.example/calltree/port/internal/reply"
@@ -34,13 +35,8 @@ type Database struct {
 	watch watch
 }
 
-const (
-	// queryTimeout bounds a page, and an audit that is not thorough.
-	queryTimeout = 10 * time.Second
-	// After a failover, the old connections may stay open and carry nothing, and the old server's address may not answer.
-	pingTimeout    = time.Second
-	connectTimeout = 4 * time.Second
-)
+// queryTimeout bounds a page, and an audit that is not thorough.
+const queryTimeout = failover.QueryTimeout
 
 // errAddress stands in for the parser's error, which may quote a password.
 var errAddress = errors.New("the address of the database is neither a URL such as postgres://user@host/name " +
@@ -52,8 +48,8 @@ func Open(address string) (*Database, error) {
 	if err != nil {
 		return nil, errAddress
 	}
-	config.PingTimeout = cmp.Or(config.PingTimeout, pingTimeout)
-	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, connectTimeout)
+	config.PingTimeout = cmp.Or(config.PingTimeout, failover.PingTimeout)
+	failover.LimitConnecting(config.ConnConfig)
 	config.ConnConfig.OnNotice = heedNotice
 	config.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
 	db := &Database{searchPath: config.ConnConfig.RuntimeParams["search_path"]}

@@ -31,8 +31,9 @@ var errOvertaken = errors.New("another mirror has written to this schema")
 // database is one mirror's connection. Its statements are in a transaction from begin to commit.
 // It runs one script in the background while the next is prepared, so a script's failure is returned by a later call.
 type database struct {
-	conn   *pgx.Conn
-	schema string
+	conn     *pgx.Conn
+	schema   string
+	patience patience
 	// turn is that of the table mirror, as the statements so far will leave it.
 	turn int64
 	// careful is set once a row has been refused. It costs savepoints, with which such rows are found.
@@ -54,7 +55,7 @@ func (d *database) send(ctx context.Context) error {
 	}
 	sent := d.next
 	d.next = nil
-	d.running.Go(func() { d.failure = sent.run(ctx, d.conn.PgConn()) })
+	d.running.Go(func() { d.failure = sent.run(ctx, link{d.conn.PgConn(), d.patience.limit(time.Now())}) })
 	return nil
 }
 
@@ -74,13 +75,16 @@ func (d *database) opening() []string {
 }
 
 // transact is for what comes before the scripts.
-func (d *database) transact(ctx context.Context, do func(pgx.Tx) error) error {
-	return pgx.BeginTxFunc(ctx, d.conn, pgx.TxOptions{BeginQuery: strings.Join(d.opening(), ";")}, do)
+func (d *database) transact(ctx context.Context, do func(context.Context, pgx.Tx) error) error {
+	options := pgx.TxOptions{BeginQuery: strings.Join(d.opening(), ";")}
+	return within(ctx, d.patience.limit(time.Now()), func(ctx context.Context) error {
+		return pgx.BeginTxFunc(ctx, d.conn, options, func(tx pgx.Tx) error { return do(ctx, tx) })
+	})
 }
 
 // create makes the tables, unless they are there.
 func (d *database) create(ctx context.Context, consortium, member string) error {
-	return d.transact(ctx, func(tx pgx.Tx) error {
+	return d.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", "calltree "+d.schema); err != nil {
 			return err
 		}
@@ -112,7 +116,7 @@ func (d *database) load(ctx context.Context, consortium, member string) (*sieve,
 		itsConsortium, itsMember string
 		progress                 []byte
 	)
-	err := d.transact(ctx, func(tx pgx.Tx) error {
+	err := d.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
 		row := tx.QueryRow(ctx, "SELECT layout, consortium, member, turn, progress FROM mirror")
 		if err := row.Scan(&version, &itsConsortium, &itsMember, &d.turn, &progress); err != nil || version != layout {
 			return err
@@ -139,7 +143,9 @@ func (d *database) load(ctx context.Context, consortium, member string) (*sieve,
 func (d *database) awaitRest(ctx context.Context) error {
 	for since := time.Now(); time.Since(since) < takeOverAfter; sleep(ctx, retryAfter) {
 		last := d.turn
-		err := d.transact(ctx, func(tx pgx.Tx) error { return tx.QueryRow(ctx, "SELECT turn FROM mirror").Scan(&d.turn) })
+		err := d.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
+			return tx.QueryRow(ctx, "SELECT turn FROM mirror").Scan(&d.turn)
+		})
 		if err != nil {
 			return err
 		}
@@ -237,5 +243,6 @@ func (d *database) undo(ctx context.Context, ledger string, height uint64) (map[
 		ON CONFLICT (deal, ledger) DO UPDATE SET certain = true, batch = NULL`, ledger, height)
 	batch.Queue("DELETE FROM lacking l WHERE NOT EXISTS (SELECT FROM parts WHERE deal = l.deal)")
 	d.hasLacked = true
-	return sums, d.conn.SendBatch(ctx, &batch).Close()
+	send := func(ctx context.Context) error { return d.conn.SendBatch(ctx, &batch).Close() }
+	return sums, within(ctx, d.patience.limit(time.Now()), send)
 }

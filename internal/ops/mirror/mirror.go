@@ -21,6 +21,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/failover"
 )
 
 const (
@@ -71,15 +72,21 @@ func Run(ctx context.Context, config Config) error {
 	if connection.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement { // A pooler may not keep statements that have names.
 		connection.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
 	}
+	failover.LimitConnecting(connection)
 	var last error
+	var waiting patience
 	careful := false
 	for connected := false; ; {
 		p := &pass{Config: config, spare: errors.Is(last, errOvertaken), db: database{schema: config.Schema, careful: careful}}
+		p.db.patience = waiting
 		conn, err := pgx.ConnectConfig(ctx, connection)
 		if err == nil {
 			p.db.conn = conn
 			connected, err = true, p.run(ctx)
 			_ = conn.Close(ctx) // Whatever was not committed is dropped either way.
+		}
+		if errors.Is(err, errSilent) {
+			waiting = waiting.after(time.Now())
 		}
 		switch {
 		case err == nil || !connected || ctx.Err() != nil:
@@ -90,7 +97,7 @@ func Run(ctx context.Context, config Config) error {
 			careful = true
 		case !mayPass(err):
 			return err
-		case last != nil && err.Error() == last.Error():
+		case last != nil && err.Error() == last.Error() && !p.saidLevel:
 		case errors.Is(err, errOvertaken):
 			config.Note("Another mirror has this schema. Waiting to take over from it.")
 		default:
@@ -134,8 +141,8 @@ type pass struct {
 	spare bool
 	// unsaved is set while the sieve is ahead of the database, and level once the user has been told that it has caught up.
 	unsaved, level bool
-	// leavesOut is set once the user has been told that some deals are left out.
-	leavesOut bool
+	// These are set once the user has been told that some deals are left out, and that the mirror is up to date.
+	leavesOut, saidLevel bool
 }
 
 func (p *pass) run(ctx context.Context) error {
@@ -222,6 +229,7 @@ func (p *pass) step(ctx context.Context) error {
 			return err
 		}
 		p.Note("The mirror is up to date.")
+		p.saidLevel = true
 	}
 	p.unsaved, p.level = false, caughtUp
 	return nil

@@ -39,7 +39,7 @@ type rowSet struct {
 }
 
 // store finds by halving those that the table refuses.
-func (r *rowSet) store(ctx context.Context, conn *pgconn.PgConn, from, to int) error {
+func (r *rowSet) store(ctx context.Context, conn link, from, to int) error {
 	attempt := script{{sql: "SAVEPOINT attempt"}}
 	r.add(&attempt, indexed, from, to)
 	attempt.add("RELEASE attempt")
@@ -66,7 +66,7 @@ const triggersMatch = `SELECT WHERE NOT EXISTS (
 	EXCEPT SELECT tgname FROM pg_trigger WHERE tgrelid = $2::text::regclass)`
 
 // storeRefused never gets round a constraint or a trigger, which are the owner's own rules.
-func (r *rowSet) storeRefused(ctx context.Context, conn *pgconn.PgConn, i int, refusal error) error {
+func (r *rowSet) storeRefused(ctx context.Context, conn link, i int, refusal error) error {
 	if isOfClass(refusal, badData, pastLimit) {
 		child := unindexed.of(r.table)
 		aside := script{{

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -35,7 +36,13 @@ func (s *script) copy(into string, rows fields) {
 	}
 }
 
-func (s script) run(ctx context.Context, conn *pgconn.PgConn) error {
+// link is a connection, with the longest that a statement may take on it.
+type link struct {
+	*pgconn.PgConn
+	limit time.Duration
+}
+
+func (s script) run(ctx context.Context, conn link) error {
 	for _, next := range s {
 		if err := next.run(ctx, conn); err != nil {
 			return err
@@ -44,10 +51,14 @@ func (s script) run(ctx context.Context, conn *pgconn.PgConn) error {
 	return nil
 }
 
-func (s statement) run(ctx context.Context, conn *pgconn.PgConn) (err error) {
+func (s statement) run(ctx context.Context, conn link) error {
 	if s.careful != nil {
 		return s.careful.store(ctx, conn, 0, s.careful.count)
 	}
+	return within(ctx, conn.limit, func(ctx context.Context) error { return s.execute(ctx, conn.PgConn) })
+}
+
+func (s statement) execute(ctx context.Context, conn *pgconn.PgConn) (err error) {
 	const header, trailer = "PGCOPY\n\xff\r\n\x00" + "\x00\x00\x00\x00\x00\x00\x00\x00", "\xff\xff"
 	var done pgconn.CommandTag
 	if s.rows == nil {
