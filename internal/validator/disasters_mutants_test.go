@@ -25,7 +25,7 @@ func TestTheSearchOfDisastersFindsEachRuleThatIsTakenOut(t *testing.T) {
 			"recovery_histories.go", "r.forks = append(r.forks, h.name)", "r.forks, r.leftOut = nil, r.leftOut", "with no cut",
 		},
 		"a backup is no witness": {
-			"put_back.go", `r.heed("a shipped backup", found)`, "", passesOver,
+			"put_back.go", `c.heed(witness, found)`, "", passesOver,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

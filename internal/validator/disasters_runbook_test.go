@@ -238,20 +238,11 @@ func (s *series) rotate(ctx context.Context) error {
 }
 
 // settle waits until every folder has the last call, and the backup has a checkpoint or is in trouble. A ledger that
-// must stop is waited for until it does, or until its shipper tells the operators what to do.
+// must stop is waited for until it does, or until its shipper asks for the secret keys.
 func (s *series) settle(ctx context.Context) error {
 	last, shipper := s.calls[len(s.calls)-1].header.Height, s.up[0]
 	if s.mustStop {
-		var told error
-		err := await(ctx, func() bool {
-			if shipper.warns("secret key") {
-				told = errNeedsKey
-			} else if shipper.warns("has blocks that its ledger lacks") {
-				told = fmt.Errorf("%w: its operators have stopped it, on the shipper's warning", errStopped)
-			}
-			return told != nil
-		})
-		return cmp.Or(err, told)
+		return cmp.Or(await(ctx, func() bool { return shipper.warns("secret key") }), errNeedsKey)
 	}
 	return await(ctx, func() bool {
 		isBehind := func(v *seated) bool { return v.health().Height < last }

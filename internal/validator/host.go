@@ -97,6 +97,7 @@ func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate)
 	if err := r.archive.AppendExecuted(block.Result, certificate); err != nil {
 		return fmt.Errorf("writing the archive: %w", err)
 	}
+	r.latest.Store(certificate)
 	r.api.Publish(block.Result, certificate)
 	r.shipping.add(block, certificate)
 	r.metrics.count(block)

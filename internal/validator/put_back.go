@@ -2,6 +2,7 @@ package validator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -20,9 +22,10 @@ import (
 )
 
 // Machines that are put back with their marks look like machines that have been restarted. Only a witness outside them can tell:
-// a client (put_back_shown.go), another ledger (package blockpath), or a shipped backup. So at each start a shipper reads the
-// last certificate there, and reports it to every seat. Each holds it against its own blocks until it has passed that height,
-// and stops instead of signing one that cannot be of the same history. The shipper guards the backup itself (package shipment).
+// a client (put_back_shown.go), another ledger (package blockpath), a shipped backup, or a validator or observer that was not put
+// back (put_back_known.go). So at each start a shipper reads the last certificates in its backup, and reports them to every seat.
+// Each holds those against its own blocks until it has passed their heights, and stops instead of signing one that cannot be of
+// the same history. The shipper guards the backup itself (package shipment).
 //
 // A ledger that starts waits for those reports (backupWait). Nothing is believed but a quorum's signature, or a majority's on a
 // cut, so neither the storage nor a liar can stop a ledger that has lost nothing.
@@ -37,13 +40,22 @@ type shippedBlocks struct {
 	reports backupReports
 }
 
-func (s *shippedBlocks) add(from mesh.Key, report *nodepb.BackupReport) {
+// update replaces a validator's report with one that is made from its last, which may be nil and must not be changed.
+func (s *shippedBlocks) update(from mesh.Key, next func(last *nodepb.BackupReport) *nodepb.BackupReport) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.reports == nil {
 		s.reports = backupReports{}
 	}
-	s.reports[from] = report
+	s.reports[from] = next(s.reports[from])
+}
+
+// add keeps what the validator has said of its own blocks, unless it says that again.
+func (s *shippedBlocks) add(from mesh.Key, report *nodepb.BackupReport) {
+	s.update(from, func(last *nodepb.BackupReport) *nodepb.BackupReport {
+		report.Known = cmp.Or(report.Known, last.GetKnown())
+		return report
+	})
 }
 
 func (s *shippedBlocks) all() backupReports {
@@ -52,31 +64,60 @@ func (s *shippedBlocks) all() backupReports {
 	return maps.Clone(s.reports)
 }
 
-// isFinal reports whether a validator will have no more to say of its backup until it is restarted.
+// isFinal reports whether a validator has shown its own blocks, and will have no more to say of its backup until it is restarted.
 func isFinal(report *nodepb.BackupReport) bool {
-	return report != nil && (!report.Readable || report.Answered)
+	return report != nil && (!report.Readable || report.Answered) && showsOwnBlocks(report)
+}
+
+// sawInBackup implements the shipper's Saw.
+func (r *replica) sawInBackup(ends []*wire.Certificate) {
+	r.shipped.add(r.self, &nodepb.BackupReport{Readable: true, Ends: ends})
 }
 
 // foundInBackup implements the shipper's Found.
 func (r *replica) foundInBackup(last *wire.Certificate) {
-	r.shipped.add(r.self, &nodepb.BackupReport{Readable: r.Backup != nil, Answered: true, Last: last})
+	r.shipped.update(r.self, func(seen *nodepb.BackupReport) *nodepb.BackupReport {
+		return &nodepb.BackupReport{Readable: r.Backup != nil, Answered: true, Last: last, Ends: seen.GetEnds()}
+	})
 }
 
 func (r *replica) hearOfBackup(from mesh.Key, report *nodepb.BackupReport) {
+	// An honest report has a certificate or two, unless one of the two validators is epochs behind.
+	if more := len(report.Ends) + len(report.Known.GetCertificates()) - 4; more > 0 {
+		r.driver.Charge(mesh.Peer{Key: from}, budget.Cost(more)*budget.Certificate)
+	}
 	r.shipped.add(from, report)
 	if report.Asks {
-		r.reportBackup(from, false)
+		r.reportBackup(from, false, r.knownTo(report.Handovers))
 	}
 }
 
-func (r *replica) reportBackup(to mesh.Key, asks bool) {
+func (r *replica) reportBackup(to mesh.Key, asks bool, known *nodepb.Known) {
 	own := r.shipped.all()[r.self]
 	report := &nodepb.BackupReport{Readable: r.Backup != nil, Answered: own.GetAnswered(), Running: r.driver.HasKeptUp(), Asks: asks}
-	if own.GetLast().SizeVT() <= 2*limits.HeaderBytes { // Otherwise the storage has made it up.
+	isMadeUp := func(shipped *wire.Certificate) bool { return shipped.SizeVT() > 2*limits.HeaderBytes }
+	if !isMadeUp(own.GetLast()) {
 		report.Last = own.GetLast()
+	}
+	if rule.OutcomesWitnessed.In(r.speaks(to[:])) {
+		report.Handovers, report.Known = marksOf(r.driver.View()), known
+		report.Ends = slices.DeleteFunc(slices.Clone(own.GetEnds()), isMadeUp)
 	}
 	message, _ := proto.Marshal(&nodepb.Past{Backup: report}) // It has no strings, which alone can make this fail.
 	r.channel(mesh.Archive).Send(to, message)
+}
+
+// checkedReport is a report that has been held against the validator's blocks. It must be again once the archive has the pending
+// height. That is zero if no later block can contradict it.
+type checkedReport struct {
+	report  *nodepb.BackupReport
+	pending uint64
+}
+
+type checkedReports map[mesh.Key]checkedReport
+
+func (c checkedReports) passes(from mesh.Key, report *nodepb.BackupReport) bool {
+	return c[from] == checkedReport{report: report}
 }
 
 func (r *replica) watchShipped(ctx context.Context) error {
@@ -86,15 +127,16 @@ func (r *replica) watchShipped(ctx context.Context) error {
 	// A report is checked a round after it was taken. The validator's own may stop it, and must have been sent by then.
 	var reports backupReports
 	cuts := map[mesh.Key]bool{}
-	for passed := (backupReports{}); ctx.Err() == nil; {
-		r.noteShippedCuts(reports, passed, cuts)
-		r.checkReports(reports, passed, cuts)
+	for checked := (checkedReports{}); ctx.Err() == nil; {
+		r.noteShippedCuts(reports, checked, cuts)
+		r.checkReports(reports, checked, cuts)
 		pause := shippedCheckEvery
 		if ctx.Err() == nil && r.awaitBackups(reports) {
 			pause /= 4
 		}
 		reports = r.shipped.all()
-		r.exchangeReports(reports, reports[r.self].GetLast() != nil && passed[r.self] == nil)
+		own := reports[r.self]
+		r.exchangeReports(reports, len(shippedIn(own)) > 0 && !checked.passes(r.self, own))
 		select {
 		case <-ctx.Done():
 		case <-time.After(pause):
@@ -105,9 +147,9 @@ func (r *replica) watchShipped(ctx context.Context) error {
 
 // noteShippedCuts notes whose backups have a cut that has ended the present epoch. While there is one, the engine
 // hears nothing. The validator runs on, since it may be the only one that was put back, and its peers then show it the cut.
-func (r *replica) noteShippedCuts(reports, passed backupReports, cuts map[mesh.Key]bool) {
+func (r *replica) noteShippedCuts(reports backupReports, checked checkedReports, cuts map[mesh.Key]bool) {
 	for from, report := range reports {
-		if report.Last != nil && passed[from] != report && r.endsEpoch(report.Last) {
+		if !checked.passes(from, report) && (slices.ContainsFunc(shippedIn(report), r.endsEpoch) || r.knowsOfCut(report.Known)) {
 			cuts[from] = true
 		} else if isFinal(report) {
 			delete(cuts, from)
@@ -156,25 +198,43 @@ func (r *replica) endsEpoch(cut *wire.Certificate) bool {
 	return err == nil
 }
 
-// checkReports adds to the passed ones those that no later block can contradict.
-func (r *replica) checkReports(reports, passed backupReports, cuts map[mesh.Key]bool) {
+// shippedIn returns the certificates that a report has from a backup.
+func shippedIn(report *nodepb.BackupReport) []*wire.Certificate {
+	ends := report.GetEnds()[:min(len(report.GetEnds()), limits.ShownCertificates)]
+	if report.GetLast() == nil {
+		return ends
+	}
+	return slices.Concat([]*wire.Certificate{report.Last}, ends)
+}
+
+func (r *replica) checkReports(reports backupReports, checked checkedReports, cuts map[mesh.Key]bool) {
+	_, next := r.archive.Span()
 	for from, report := range reports {
-		if report.Last != nil && passed[from] != report && !cuts[from] && r.checkShipped(report.Last) {
-			passed[from] = report
+		if last := checked[from]; cuts[from] || last.report == report && (last.pending == 0 || last.pending >= next) {
+			continue
 		}
+		witness := "another validator"
+		if report.Readable {
+			witness = "a shipped backup"
+		}
+		check := reportCheck{replica: r, next: next, sets: map[uint64]*wire.ValidatorSet{}}
+		check.heedAll(witness, knownIn(report.Known))
+		check.heedAll("a shipped backup", shippedIn(report))
+		checked[from] = checkedReport{report, check.pending}
 	}
 }
 
 // exchangeReports asks for those that are wanted, and sends its own with each question. With news it sends that to all.
+// A validator that has yet to see a new block may still be replaying its own, so it is asked again.
 func (r *replica) exchangeReports(reports backupReports, news bool) {
 	for _, v := range r.seatsAndObservers() {
 		peer := mesh.Key(v.NodeKey)
-		switch format, asks := r.speaks(v.NodeKey), r.backups.holds() || !isFinal(reports[peer]); {
+		switch format, asks := r.speaks(v.NodeKey), r.backups.holds() || !isFinal(reports[peer]) || !reports[peer].Running; {
 		case peer == r.self || format == 0:
 		case !rule.CutsNamed.In(format): // An earlier release reports nothing, and waits for nobody.
 			r.shipped.add(peer, &nodepb.BackupReport{Running: true})
 		case asks || news:
-			r.reportBackup(peer, asks)
+			r.reportBackup(peer, asks, nil)
 		}
 	}
 }
@@ -184,12 +244,24 @@ func (r *replica) seatsAndObservers() []*wire.Validator {
 	return slices.Concat(view.Validators.GetValidators(), view.Observers)
 }
 
-func (r *replica) checkShipped(last *wire.Certificate) (done bool) {
-	height := r.driver.View().Height
-	found, _ := r.compare(last)
-	if end := r.otherEnd(last); end != nil {
-		found = finding{end, true}
+// reportCheck holds the certificates of one report against the validator's blocks.
+type reportCheck struct {
+	*replica
+	// next is the first height that the archive lacked, and pending is the lowest from there on that has been shown.
+	next, pending uint64
+	// sets are those that the report's handovers have named. The validator may be about to replay those handovers.
+	sets map[uint64]*wire.ValidatorSet
+}
+
+func (c *reportCheck) heedAll(witness string, certificates []*wire.Certificate) {
+	for _, certificate := range certificates {
+		found, _ := c.compare(certificate, c.sets)
+		if end := c.otherEnd(certificate); end != nil {
+			found = finding{end, true}
+		}
+		c.heed(witness, found)
+		if height := found.GetHeight(); height >= c.next {
+			c.pending = min(cmp.Or(c.pending, height), height)
+		}
 	}
-	r.heed("a shipped backup", found)
-	return height >= found.GetHeight()
 }

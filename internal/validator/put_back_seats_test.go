@@ -12,8 +12,7 @@ func TestABackupStopsALedgerThatWasPutBackAndHasChangedASeatSince(t *testing.T) 
 	t.Parallel()
 	changeASeat := func(c *cluster, up []*seated) {
 		c.start(up...)
-		c.rotate(6)
-		c.stop(c.seats[6])
+		c.changeLastSeat()
 	}
 	for name, lost := range map[string]func(*cluster, []*seated){
 		"a change of that seat": changeASeat,

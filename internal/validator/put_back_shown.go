@@ -34,22 +34,32 @@ type finding struct {
 }
 
 // compare checks the signatures only of a certificate that is news, so an honest client costs one read of the archive.
-func (r *replica) compare(shown *wire.Certificate) (finding, error) {
+// later has the validators of epochs that are yet to come, and gets those that a genuine handover names.
+func (r *replica) compare(shown *wire.Certificate, later map[uint64]*wire.ValidatorSet) (finding, error) {
 	header, err := certify.ParseHeader(r.consortium, r.ledgerName, shown.GetHeader())
 	if err != nil {
 		return finding{}, api.ErrForged
 	}
 	view := r.driver.View()
 	validators := view.Certifiers(header, shown.Signers)
+	if header.Epoch > view.Validators.GetEpoch() && header.Cut == nil && view.SharesCut(header) {
+		validators = later[header.Epoch]
+	}
 	if validators == nil {
 		return finding{}, nil
 	}
 	ours, _ := r.archivedCertificates(header.Height, 1)
-	if len(ours) > 0 && bytes.Equal(ours[0].GetHeader(), shown.Header) {
-		return finding{}, nil
+	isOurs := len(ours) > 0 && bytes.Equal(ours[0].GetHeader(), shown.Header)
+	if !isOurs {
+		if _, err := certify.Open(r.verifier, r.consortium, validators, shown); err != nil {
+			return finding{}, api.ErrForged
+		}
 	}
-	if _, err := certify.Open(r.verifier, r.consortium, validators, shown); err != nil {
-		return finding{}, api.ErrForged
+	if header.Next != nil {
+		later[header.Epoch+1] = header.Next
+	}
+	if isOurs {
+		return finding{}, nil
 	}
 	found := finding{header, len(ours) > 0 || view.EndedOtherwise(header, shown.Header)}
 	r.driver.Look(func(m *blockpath.Machine) { found.contradicts = found.contradicts || m.Excludes(header) })
@@ -131,7 +141,7 @@ func (r *replica) takeShown(shown []*wire.Certificate, passOn func([]*wire.Certi
 		}
 		return endedByShownCut, nil
 	}
-	found, err := r.compare(shown[0])
+	found, err := r.compare(shown[0], map[uint64]*wire.ValidatorSet{})
 	// Even a validator that keeps up cannot tell whether it is only a moment behind, since its clock may have been put back too.
 	if r.heed(clientWitness, found) {
 		passOn(shown[:1])

@@ -196,6 +196,11 @@ func (c *cluster) putBackAndStop(up []*seated, dir string) {
 	c.start(up...)
 	c.awaitTheBackup(up[0], up...)
 	c.must(os.Rename(dir+".down", dir))
+	c.wantStop(up, putBackAt)
+}
+
+// wantStop fails unless a ledger that has been put back stops, with no block certified after some time.
+func (c *cluster) wantStop(up []*seated, putBackAt time.Time) {
 	// Once one has stopped, the others may lack the block that would show it to them.
 	c.until("a validator has stopped", func() bool {
 		return slices.ContainsFunc(up, func(v *seated) bool {

@@ -96,11 +96,11 @@ func (w *backupWait) weigh(now time.Time, heard hearing) (inVain bool) {
 		w.unseen = slices.DeleteFunc(w.unseen, func(unseen string) bool { return unseen == key })
 		// A backup that is new has nothing from before this start, so its answer is worth nothing.
 		ships := slices.Contains(w.listed, key) || w.unlisted && (report.GetReadable() || report == nil && patient)
-		answered = answered || ships && report.GetReadable() && report.GetAnswered()
+		answered = answered || ships && report.GetReadable() && isFinal(report)
 		if ships && !isFinal(report) {
 			silent = append(silent, v.Name)
 		}
-		if report.GetRunning() && heard.seats.Seat(v.NodeKey) >= 0 {
+		if report.GetRunning() && showsOwnBlocks(report) && heard.seats.Seat(v.NodeKey) >= 0 {
 			running++
 		}
 	}

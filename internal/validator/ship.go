@@ -77,7 +77,7 @@ func (r *replica) newShipping(view *ledger.View) shipping {
 		Handovers: func() []*wire.Certificate { return r.driver.View().Handovers },
 		Entitled:  func() bool { return r.driver.Seat() >= 0 || r.driver.View().IsObserver(r.self[:]) },
 		Crowding:  r.driver.Crowding, Failed: r.metrics.backupFailures.Inc, Log: r.Log, Contracts: contracts, Founding: r.founding(),
-		Found: r.foundInBackup, IsOtherEnd: func(end *wire.Certificate) bool { return r.otherEnd(end) != nil },
+		Saw: r.sawInBackup, Found: r.foundInBackup, IsOtherEnd: func(end *wire.Certificate) bool { return r.otherEnd(end) != nil },
 	}, shipment.Point{Epoch: view.Validators.GetEpoch(), Height: view.Height})}
 }
 

@@ -16,5 +16,4 @@ it against its own handovers. If the shipper cannot read such a folder, its back
 `rival-backup-counts-as-shipped` failed once beside that patch, since `health` still warned of the rival just after shipping had resumed. Each of the shipper's threads kept its own
 refusal until its next attempt, which may be 5 s later. Now any survey that accepts the folder ends them all (`TestNoThreadWarnsOfARivalOnceAnotherHasShippedAgain`).
 
-**What is left.** If fewer than f + 1 of the lost handover's signers still have seats, it may be the work of retired keys, and the ledger runs on. After a change of a public `backup_key`
-the shipper may only warn that its folder has blocks which the ledger lacks. The search still lets operators stop the ledger on that warning.
+**What is left.** If fewer than f + 1 of the lost handover's signers still have seats, it may be the work of retired keys, and the ledger runs on.

@@ -1214,7 +1214,7 @@ func (x *Past) GetShown() []*wire.Certificate {
 	return nil
 }
 
-// BackupReport says what the sender's shipped backup had when the sender started.
+// BackupReport says what the sender's shipped backup had when the sender started, and what the sender itself has now.
 type BackupReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender has a backup that it can read.
@@ -1225,7 +1225,13 @@ type BackupReport struct {
 	// The sender has seen a new block certified since it started.
 	Running bool `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
 	// The sender wants a report in return.
-	Asks          bool `protobuf:"varint,5,opt,name=asks,proto3" json:"asks,omitempty"`
+	Asks bool `protobuf:"varint,5,opt,name=asks,proto3" json:"asks,omitempty"`
+	// The sender's last handovers. first_epoch is its own epoch if there are none. An earlier release sends none of what follows.
+	Handovers *wire.HandoverMarks `protobuf:"bytes,210,opt,name=handovers,proto3" json:"handovers,omitempty"`
+	// The sender's own blocks. It is present only in the answer to a question.
+	Known *Known `protobuf:"bytes,211,opt,name=known,proto3" json:"known,omitempty"`
+	// The last certificate of each epoch that the sender has read in its backup, even if that has not answered.
+	Ends          []*wire.Certificate `protobuf:"bytes,212,rep,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1295,6 +1301,72 @@ func (x *BackupReport) GetAsks() bool {
 	return false
 }
 
+func (x *BackupReport) GetHandovers() *wire.HandoverMarks {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+func (x *BackupReport) GetKnown() *Known {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+func (x *BackupReport) GetEnds() []*wire.Certificate {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+// Known is the handovers that a validator has and the asker lacks, and then its latest certificate.
+type Known struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Certificates  []*wire.Certificate    `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Known) Reset() {
+	*x = Known{}
+	mi := &file_calltree_node_v1_node_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Known) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Known) ProtoMessage() {}
+
+func (x *Known) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_node_v1_node_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Known.ProtoReflect.Descriptor instead.
+func (*Known) Descriptor() ([]byte, []int) {
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Known) GetCertificates() []*wire.Certificate {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
 // Run is consecutive archived blocks, oldest first, or some leaves of one large block. It is empty if the sender lacks them.
 type Run struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1309,7 +1381,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[15]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1393,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[15]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1406,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Run) GetBlocks() []*Archived {
@@ -1375,7 +1447,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[16]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1459,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[16]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1472,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Retirement) GetValidators() *wire.ValidatorSet {
@@ -1442,7 +1514,7 @@ var File_calltree_node_v1_node_proto protoreflect.FileDescriptor
 
 const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcalltree/node/v1/node.proto\x12\x10calltree.node.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\"i\n" +
+	"\x1bcalltree/node/v1/node.proto\x12\x10calltree.node.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x19calltree/v1/witness.proto\"i\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05calls\x18\x02 \x03(\fR\x05calls\x12\x18\n" +
@@ -1538,13 +1610,18 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\thandovers\x18\x04 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12\x1b\n" +
 	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x126\n" +
 	"\x06backup\x18\x06 \x01(\v2\x1e.calltree.node.v1.BackupReportR\x06backup\x12/\n" +
-	"\x05shown\x18\x82\x01 \x03(\v2\x18.calltree.v1.CertificateR\x05shown\"\xa2\x01\n" +
+	"\x05shown\x18\x82\x01 \x03(\v2\x18.calltree.v1.CertificateR\x05shown\"\xbc\x02\n" +
 	"\fBackupReport\x12\x1a\n" +
 	"\breadable\x18\x01 \x01(\bR\breadable\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\bR\banswered\x12,\n" +
 	"\x04last\x18\x03 \x01(\v2\x18.calltree.v1.CertificateR\x04last\x12\x18\n" +
 	"\arunning\x18\x04 \x01(\bR\arunning\x12\x12\n" +
-	"\x04asks\x18\x05 \x01(\bR\x04asks\"s\n" +
+	"\x04asks\x18\x05 \x01(\bR\x04asks\x129\n" +
+	"\thandovers\x18\xd2\x01 \x01(\v2\x1a.calltree.v1.HandoverMarksR\thandovers\x12.\n" +
+	"\x05known\x18\xd3\x01 \x01(\v2\x17.calltree.node.v1.KnownR\x05known\x12-\n" +
+	"\x04ends\x18\xd4\x01 \x03(\v2\x18.calltree.v1.CertificateR\x04ends\"E\n" +
+	"\x05Known\x12<\n" +
+	"\fcertificates\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\fcertificates\"s\n" +
 	"\x03Run\x122\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1a.calltree.node.v1.ArchivedR\x06blocks\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12$\n" +
@@ -1571,53 +1648,59 @@ func file_calltree_node_v1_node_proto_rawDescGZIP() []byte {
 	return file_calltree_node_v1_node_proto_rawDescData
 }
 
-var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_calltree_node_v1_node_proto_goTypes = []any{
-	(*Offer)(nil),             // 0: calltree.node.v1.Offer
-	(*Pulse)(nil),             // 1: calltree.node.v1.Pulse
-	(*Notice)(nil),            // 2: calltree.node.v1.Notice
-	(*Share)(nil),             // 3: calltree.node.v1.Share
-	(*Transfer)(nil),          // 4: calltree.node.v1.Transfer
-	(*Stale)(nil),             // 5: calltree.node.v1.Stale
-	(*Held)(nil),              // 6: calltree.node.v1.Held
-	(*Vouch)(nil),             // 7: calltree.node.v1.Vouch
-	(*Manifest)(nil),          // 8: calltree.node.v1.Manifest
-	(*Tables)(nil),            // 9: calltree.node.v1.Tables
-	(*Part)(nil),              // 10: calltree.node.v1.Part
-	(*Checkpoint)(nil),        // 11: calltree.node.v1.Checkpoint
-	(*Archived)(nil),          // 12: calltree.node.v1.Archived
-	(*Past)(nil),              // 13: calltree.node.v1.Past
-	(*BackupReport)(nil),      // 14: calltree.node.v1.BackupReport
-	(*Run)(nil),               // 15: calltree.node.v1.Run
-	(*Retirement)(nil),        // 16: calltree.node.v1.Retirement
-	(*wire.Reading)(nil),      // 17: calltree.v1.Reading
-	(*wire.Certificate)(nil),  // 18: calltree.v1.Certificate
-	(*wire.ValidatorSet)(nil), // 19: calltree.v1.ValidatorSet
+	(*Offer)(nil),              // 0: calltree.node.v1.Offer
+	(*Pulse)(nil),              // 1: calltree.node.v1.Pulse
+	(*Notice)(nil),             // 2: calltree.node.v1.Notice
+	(*Share)(nil),              // 3: calltree.node.v1.Share
+	(*Transfer)(nil),           // 4: calltree.node.v1.Transfer
+	(*Stale)(nil),              // 5: calltree.node.v1.Stale
+	(*Held)(nil),               // 6: calltree.node.v1.Held
+	(*Vouch)(nil),              // 7: calltree.node.v1.Vouch
+	(*Manifest)(nil),           // 8: calltree.node.v1.Manifest
+	(*Tables)(nil),             // 9: calltree.node.v1.Tables
+	(*Part)(nil),               // 10: calltree.node.v1.Part
+	(*Checkpoint)(nil),         // 11: calltree.node.v1.Checkpoint
+	(*Archived)(nil),           // 12: calltree.node.v1.Archived
+	(*Past)(nil),               // 13: calltree.node.v1.Past
+	(*BackupReport)(nil),       // 14: calltree.node.v1.BackupReport
+	(*Known)(nil),              // 15: calltree.node.v1.Known
+	(*Run)(nil),                // 16: calltree.node.v1.Run
+	(*Retirement)(nil),         // 17: calltree.node.v1.Retirement
+	(*wire.Reading)(nil),       // 18: calltree.v1.Reading
+	(*wire.Certificate)(nil),   // 19: calltree.v1.Certificate
+	(*wire.HandoverMarks)(nil), // 20: calltree.v1.HandoverMarks
+	(*wire.ValidatorSet)(nil),  // 21: calltree.v1.ValidatorSet
 }
 var file_calltree_node_v1_node_proto_depIdxs = []int32{
-	17, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
+	18, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
 	3,  // 1: calltree.node.v1.Notice.shares:type_name -> calltree.node.v1.Share
-	17, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
-	18, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
+	18, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
+	19, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
 	6,  // 4: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
 	7,  // 5: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
 	10, // 6: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
 	10, // 7: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
 	5,  // 8: calltree.node.v1.Transfer.stale:type_name -> calltree.node.v1.Stale
 	9,  // 9: calltree.node.v1.Manifest.steps:type_name -> calltree.node.v1.Tables
-	18, // 10: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
-	15, // 11: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
-	18, // 12: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
+	19, // 10: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
+	16, // 11: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
+	19, // 12: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
 	14, // 13: calltree.node.v1.Past.backup:type_name -> calltree.node.v1.BackupReport
-	18, // 14: calltree.node.v1.Past.shown:type_name -> calltree.v1.Certificate
-	18, // 15: calltree.node.v1.BackupReport.last:type_name -> calltree.v1.Certificate
-	12, // 16: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
-	19, // 17: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	19, // 14: calltree.node.v1.Past.shown:type_name -> calltree.v1.Certificate
+	19, // 15: calltree.node.v1.BackupReport.last:type_name -> calltree.v1.Certificate
+	20, // 16: calltree.node.v1.BackupReport.handovers:type_name -> calltree.v1.HandoverMarks
+	15, // 17: calltree.node.v1.BackupReport.known:type_name -> calltree.node.v1.Known
+	19, // 18: calltree.node.v1.BackupReport.ends:type_name -> calltree.v1.Certificate
+	19, // 19: calltree.node.v1.Known.certificates:type_name -> calltree.v1.Certificate
+	12, // 20: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
+	21, // 21: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_calltree_node_v1_node_proto_init() }
@@ -1641,7 +1724,7 @@ func file_calltree_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_node_v1_node_proto_rawDesc), len(file_calltree_node_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

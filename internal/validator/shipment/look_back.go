@@ -7,13 +7,16 @@ import (
 	"io/fs"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/wire"
 )
 
 var errUnread = errors.New("it cannot read how one of its folders in storage ends, so its backup does not show whether the " +
-	"ledger has been put back. Add that folder's secret key to backup_key and restart it, or move the folder, which its log " +
-	"names, out of the storage and keep it")
+	"ledger has been put back. Add that folder's secret key to backup_key and restart it. If it has that, run `calltree recover " +
+	"--dry-run`, or move the folder, which its log names, out of the storage and keep it")
 
 // answer is the last certificate that a shelf has of some epoch, and the place where it was found.
 type answer struct {
@@ -21,13 +24,26 @@ type answer struct {
 	at          Point
 }
 
-// lookBack shows the validator how far its epoch had come by its backup, of which it is given the present shelf's contents. The
-// backup has not answered until each of the validator's shelves has been read. One that it has no key for holds up nothing else.
+// reading is what some shelves have shown.
+type reading struct {
+	// last is the latest of the validator's own epoch, or a handover that the ledger has lost.
+	last answer
+	// ends has the last certificate of each epoch that was read, on each shelf.
+	ends []*wire.Certificate
+}
+
+// lookBack shows the validator how far its ledger had come by its backup, of which it is given the present shelf's contents. The
+// backup has not answered until each of the validator's shelves has been read to its end, or the archive has that end. One that
+// cannot be read holds up nothing else.
 func (s *Shipper) lookBack(ctx context.Context, present *Contents) error {
 	if s.Found == nil || s.looked.Load() {
 		return nil
 	}
-	last, err := s.readShelves(ctx, present)
+	var read reading
+	err := s.readShelves(ctx, present, &read)
+	if s.Saw != nil && len(read.ends) > 0 {
+		s.Saw(read.ends)
+	}
 	if errors.Is(err, errUnread) {
 		if s.note(&s.unread, errUnread) {
 			s.Log.Warn("its backup cannot answer", "error", err)
@@ -38,47 +54,101 @@ func (s *Shipper) lookBack(ctx context.Context, present *Contents) error {
 	}
 	s.note(&s.unread, nil)
 	s.looked.Store(true)
-	s.Found(last.certificate)
+	s.Found(read.last.certificate)
 	return nil
 }
 
-func (s *Shipper) readShelves(ctx context.Context, present *Contents) (last answer, err error) {
+func (s *Shipper) readShelves(ctx context.Context, present *Contents, read *reading) (unread error) {
 	shelves, err := s.Shelf.ofOwner(ctx)
 	if err != nil {
-		return last, err
+		return err
 	}
-	s.mu.Lock()
-	epoch := s.saved.Epoch
-	s.mu.Unlock()
 	for _, shelf := range shelves {
 		c := present
 		if shelf.Dir != s.Shelf.Dir {
 			if c, err = shelf.listWritten(ctx, labelDir, stateDir, logDir, tipDir); err != nil {
-				return last, err
+				return err
 			}
 		} else if s.own.Load() {
 			continue
 		}
-		var found answer
-		noted, err := s.lineFor(ctx, shelf, c)
-		if errors.Is(err, errRival) || errors.Is(err, errLaterEpoch) {
-			if end, err := s.otherEndOn(ctx, shelf, c, noted); err != nil {
-				return last, fmt.Errorf("%s: %w", shelf.Dir, err)
-			} else if end.certificate != nil {
-				return end, nil
-			}
-		}
-		if err == nil || errors.Is(err, errLaterEpoch) {
-			found, err = shelf.lastCertificate(ctx, c, epoch)
-		}
-		if err != nil && !errors.Is(err, errRival) {
-			return last, fmt.Errorf("%s: %w", shelf.Dir, err)
-		}
-		if found.certificate != nil && (last.certificate == nil || found.at.Compare(last.at) >= 0) {
-			last = found
+		switch isLost, err := s.readShelf(ctx, shelf, c, read); {
+		case isLost:
+			return nil
+		case errors.Is(err, errUnread): // Another may still show a lost block.
+			unread = fmt.Errorf("%s: %w", shelf.Dir, err)
+		case err != nil:
+			return fmt.Errorf("%s: %w", shelf.Dir, err)
 		}
 	}
-	return last, nil
+	return unread
+}
+
+// readShelf adds to a reading, and reports whether the shelf has a handover that the ledger has lost.
+func (s *Shipper) readShelf(ctx context.Context, shelf Shelf, c *Contents, read *reading) (isLost bool, _ error) {
+	noted, err := s.lineFor(ctx, shelf, c)
+	if errors.Is(err, errRival) || errors.Is(err, errLaterEpoch) {
+		if end, err := s.otherEndOn(ctx, shelf, c, noted); err != nil {
+			return false, err
+		} else if end.certificate != nil {
+			read.last = end
+			return true, nil
+		}
+	}
+	switch {
+	case errors.Is(err, errRival):
+		return false, nil
+	case err != nil && !errors.Is(err, errLaterEpoch):
+		return false, err
+	}
+	return false, s.readToEnd(ctx, shelf, c, read)
+}
+
+// readToEnd reads the last certificate of each epoch, from the validator's own. The other validators may be in any of those. It
+// begins earlier if the label does, since the shelf may have parted from the ledger after that was written.
+func (s *Shipper) readToEnd(ctx context.Context, shelf Shelf, c *Contents, read *reading) error {
+	s.mu.Lock()
+	own := s.saved.Epoch
+	s.mu.Unlock()
+	first, last, reaches := min(own, c.lastEpoch()), c.lastEpoch(), true
+	if c.Label.line != (line{}) {
+		first = min(first, c.Label.line.epoch)
+	}
+	for epoch := first; epoch <= last && reaches; epoch++ {
+		found, err := shelf.lastCertificate(ctx, c, epoch)
+		if err != nil {
+			return err
+		}
+		if found.certificate != nil {
+			read.ends = append(read.ends, found.certificate)
+			if epoch == min(own, last) && (read.last.certificate == nil || found.at.Compare(read.last.at) >= 0) {
+				read.last = found
+			}
+		}
+		if epoch < last {
+			reaches = endsEpoch(found.certificate) && len(read.ends) < limits.ShownCertificates
+		} else {
+			reaches = found.at.Compare(c.lastTip().Point) >= 0
+		}
+	}
+	if end := c.lastTip(); !reaches && !s.hasAccountedFor(end) {
+		return errUnread
+	}
+	return nil
+}
+
+// hasAccountedFor reports whether the archive has the block of a tip, or a cut has given that up.
+func (s *Shipper) hasAccountedFor(end tip) bool {
+	header, err := s.Archive.Header(end.Height)
+	return end.Height > 0 && (err == nil && tipOf(end.Point, header) == end || isGivenUp(s.Handovers(), end.Point))
+}
+
+func (c *Contents) lastEpoch() uint64 { return max(c.End().Epoch, c.lastTip().Epoch) }
+
+// endsEpoch reports whether a certificate is that of a handover or a cut.
+func endsEpoch(certificate *wire.Certificate) bool {
+	var header wire.Header
+	return proto.Unmarshal(certificate.GetHeader(), &header) == nil && (header.Next != nil || header.Cut != nil)
 }
 
 // otherEndOn looks, on a shelf whose last handover the ledger lacks, for the one at which the two have parted since the ledger's
@@ -89,12 +159,17 @@ func (s *Shipper) otherEndOn(ctx context.Context, shelf Shelf, c *Contents, note
 	if cuts := cutsOf(handovers); len(cuts) > 0 {
 		epoch = cuts[len(cuts)-1].Epoch
 	}
+	var unread error
 	for ; s.IsOtherEnd != nil && epoch < min(noted.epoch, uint64(len(handovers))); epoch++ {
-		if end, err := shelf.lastCertificate(ctx, c, epoch); err != nil || s.IsOtherEnd(end.certificate) {
+		end, err := shelf.lastCertificate(ctx, c, epoch)
+		if err != nil || s.IsOtherEnd(end.certificate) {
 			return end, err
 		}
+		if !endsEpoch(end.certificate) {
+			unread = errUnread
+		}
 	}
-	return answer{}, nil
+	return answer{}, unread
 }
 
 // isSpoilt reports whether a read has failed for a reason that no later attempt would change.
@@ -113,7 +188,7 @@ func (s Shelf) lastCertificate(ctx context.Context, c *Contents, epoch uint64) (
 		}
 		unread = errUnread
 	}
-	lowest := min(epoch, c.End().Epoch) // A shelf that ends in an earlier epoch may be locked too.
+	lowest := min(epoch, c.lastEpoch()) // A shelf that ends in an earlier epoch may be locked too.
 	mayAnswer := func(from source) bool {
 		isCheckpoint := from.log == nil && from.tip == nil
 		return from.Epoch == lowest && !isCut || from.Epoch > epoch && isCheckpoint

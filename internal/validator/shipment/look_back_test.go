@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 
@@ -81,5 +84,54 @@ func TestAReadThatFailsIsNoAnswer(t *testing.T) {
 	b.grow(2)
 	if err := b.Finish(t.Context()); err == nil || len(*answers) != 1 || !slices.Equal(b.files("*/*"), before) {
 		t.Errorf("as it stops it answers %v, and has %v: %v", *answers, b.files("*/*"), err)
+	}
+}
+
+func TestABackupWhoseEndCannotBeReadHasNotAnswered(t *testing.T) {
+	for name, befall := range map[string]func(*bench){
+		"its last blocks are damaged": func(b *bench) {
+			for _, file := range slices.Concat(b.files("tip/*"), b.files("log/*")[1:], b.files("state/*/*")) {
+				b.check(os.WriteFile(file, []byte("rotten"), 0o600))
+			}
+		},
+		"only a tip shows that the epoch has ended": func(b *bench) {
+			b.check(b.shipTip(b.Context(), Point{1, b.height + 2}, &wire.Certificate{Header: []byte("after the handover")}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			b.loseHistory(func() { befall(b) })
+			var seen []*wire.Certificate
+			b.Saw = func(ends []*wire.Certificate) { seen = ends }
+			answers := b.startFrom(b.saved)
+			b.note(&b.failures[0], b.survey(t.Context()))
+			if len(*answers) > 0 || len(seen) == 0 || !strings.Contains(b.Status().Warning, "cannot read how") {
+				t.Errorf("it answers %v, shows %v, and says %+v", *answers, seen, b.Status())
+			}
+		})
+	}
+}
+
+func TestAnOlderTipDoesNotAnswerForAHandoverThatANewPublicKeyHides(t *testing.T) {
+	b := newLightBench(t)
+	b.rekey(true)
+	b.restart()
+	b.settle()
+	handover, past := must(proto.Marshal(&wire.Header{Height: b.height + 1, Next: &wire.ValidatorSet{}})), Point{1, b.height + 2}
+	b.check(b.shipTip(t.Context(), past, &wire.Certificate{Header: []byte("after the handover")}))
+	b.check(b.shipManifest(t.Context(), past, &nodepb.ShippedCheckpoint{Handovers: []*wire.Certificate{{Header: handover}}}))
+	b.loseSecondKey() // The image is from before the change of key.
+	answers := b.startFrom(b.saved)
+	if b.note(&b.failures[0], b.survey(t.Context())); len(*answers) > 0 || !strings.Contains(b.Status().Warning, "secret key") {
+		t.Errorf("it answers %v, and says %+v", *answers, b.Status())
+	}
+}
+
+func TestADamagedEndAnswersOnceTheArchiveHasIt(t *testing.T) {
+	b := newLightBench(t)
+	b.spoil("tip/*")
+	b.spoil("log/*")
+	if answers := b.startFrom(b.saved); b.survey(t.Context()) != nil || len(*answers) != 1 {
+		t.Errorf("it answers %v, and says %+v", *answers, b.Status())
 	}
 }

@@ -48,6 +48,9 @@ type Config struct {
 	// Found, which may be nil, is told of the last certificate that the validator's shelves had of its epoch before this run,
 	// unchecked. That is nil if there was none, or if the archive has it.
 	Found func(*wire.Certificate)
+	// Saw, which may be nil, is told before that of the last certificate of each later epoch, and of those of other shelves. It is
+	// told of what could be read even if the backup cannot answer.
+	Saw func([]*wire.Certificate)
 	// IsOtherEnd, which may be nil, reports whether a handover proves that the ledger has lost blocks, since it has ended that
 	// epoch otherwise. Found is told of such a handover before anything else.
 	IsOtherEnd func(*wire.Certificate) bool
