@@ -25,8 +25,5 @@ resume its port, and two rival cuts gave a log the same numbers.
 - **A ledger that was founded again fired a timer a second time,** since a firing did not look at its predecessor's ids.
 - **The search of cuts first called timers dropped or revived.** The first were rejected for good because their deals called a ledger that had
   yet to be registered. The second had been set afresh after a cut, and removed only by old validators that ran on.
-
-## What is not covered
-
-A participant may lose a firing from before its root's retention of ids. The root then no longer calls that firing applied, but cannot name
-the ledger or emit a split, as for any old id. Seed 1035 of the search shows that.
+- **A participant's loss of a firing from before the root's retention was not named,** as seed 1035 of the search showed. The root now keeps
+  the record of each firing across ledgers for good, as the participant does. That costs it the size of one commit for each participant.

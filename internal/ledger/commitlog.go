@@ -24,7 +24,7 @@ import (
 //
 // A root that has lost a commit whose record is gone bars the id by its date. So a participant keeps, for good, the commits whose
 // ids have no date or too late a one, as the root keeps their stubs. Both ends keep news of a split for good, since a root that
-// has lost it would call the deal applied.
+// has lost it would call the deal applied. They also keep the commits of timers, for which no member would know to look.
 
 const (
 	commitLogPrefix = "#c/"
@@ -168,6 +168,9 @@ func (c *commitLog) lastingPart(value []byte) []byte {
 	}
 	record := decodeStored(value, &ledgerpb.Record{})
 	record.Commits = slices.DeleteFunc(record.Commits, func(commit *ledgerpb.Commit) bool {
+		if _, _, isFiring := request.SplitContractSigner(commit.Signers[0]); isFiring {
+			return false
+		}
 		dateMs, dated := request.IDDate(commit.Id)
 		return c == c.peer.sentLog || dated && dateMs <= min(record.TimeMs+limits.IDGraceMs, c.ledger.clock.TimeMs)
 	})

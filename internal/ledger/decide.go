@@ -211,7 +211,7 @@ func (l *trees) onAcknowledged(holder *peer, dropped []uint64) {
 		c.Sequences[c.holder] = 0
 		if _, found := slices.BinarySearch(dropped, c.Serial); found && l.has(rule.DroppedCommits) {
 			c.DroppedBy = append(c.DroppedBy, holder.Peer())
-			l.announceSplit(c.Committed, holder)
+			l.announceSplit(c.Committed, holder, nil)
 		}
 		c.waiting--
 		if c.waiting == 0 {

@@ -236,10 +236,13 @@ func (l *trees) finishCommit(c *committed) {
 }
 
 // announceSplit puts a split in the history of the call's signers, which otherwise says only that the call committed.
-func (l *trees) announceSplit(c *ledgerpb.Committed, dropper *peer) {
+func (l *trees) announceSplit(c *ledgerpb.Committed, dropper *peer, firing *wire.Firing) {
 	if l.has(rule.SplitsAnnounced) {
 		outcome := l.lookUp(c.Submitter, c.Id).outcome
 		t := &ledgerpb.Tree{Root: l.name, Id: c.Id, Signers: outcome.Signers, Firing: outcome.Firing}
+		if t.Firing == nil { // A stub does not name a timer's parties.
+			t.Firing = firing
+		}
 		if resent := l.lossesWith(dropper).resent(idKey(c.Submitter, c.Id)); len(resent.GetSigners()) > len(t.Signers) {
 			t.Signers = resent.Signers // A stub does not name the co-signers.
 		}

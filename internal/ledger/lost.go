@@ -201,7 +201,7 @@ func (v levelling) noteDropped(commit *ledgerpb.Commit) {
 		c = &committed{Committed: &ledgerpb.Committed{Submitter: commit.Signers[0], Id: commit.Id}}
 		l.store.Set(droppedPrefix+key, encode(&wire.Applied{DroppedBy: append(used.outcome.DroppedBy, v.Peer())}))
 	}
-	l.announceSplit(c.Committed, v.peer)
+	l.announceSplit(c.Committed, v.peer, firingOf(commit))
 	v.keepNews(&ledgerpb.Record{Dropped: []*ledgerpb.Commit{commit}}, commit.Serial)
 }
 

@@ -58,6 +58,7 @@ func TestAPortRefusesAnotherRootsDealThatItHasPaidInLostBlocks(t *testing.T) {
 	w.cutPortsLedger(kept)
 	require.Empty(t, w.enact("b", forgetting(id, "a", "x")))
 	w.wantRefusal("x", reason.PortPaid)
+	require.Contains(t, fmt.Sprint(w.ledger("b").Estate().LeftBehind()), "paid in lost blocks: 1.")
 }
 
 func TestALostOrdersPartiesHearOfItsRepair(t *testing.T) {

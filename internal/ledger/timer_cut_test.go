@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -166,4 +168,31 @@ func TestEveryLedgerThatHasLostAFiringTellsItsParties(t *testing.T) {
 	w.linger()
 	require.Contains(t, w.splits()[len(w.splits())-1], "split of timer")
 	require.Equal(t, 3, w.splitsTold(false), "each ledger names its own loss, and the root names the holder's: %v", w.splits())
+}
+
+func TestAFiringThatAPeerLosesAfterTheRetentionIsNamedAsSplit(t *testing.T) {
+	w := newCutWorld(t, &wire.Limits{IdRetentionMs: 1000})
+	w.submit(w.call("kept", "a", "at kept 0 [ call b [ claim ] ]"))
+	w.live(5000)
+	w.run()
+	kept := w.ledger("b").Checkpoint()
+	w.submit(w.call("lost", "a", "at lost 0 [ call b [ claim ] ]"))
+	for id := range 10 {
+		w.run()
+		w.submit(w.call(strconv.Itoa(id), "a", "call b [ claim ]"))
+	}
+	fired := w.firings(wire.Status_STATUS_COMMITTED)
+	require.Len(t, fired, 2)
+	w.accept(must(w.ledger("b").Cut(kept, ledger.CutTerms{})), "a", "c", "d")
+	w.run()
+	var told []string
+	for _, block := range w.executed {
+		for _, leaf := range block.result.Leaves {
+			e := leaf.GetEvent()
+			if e.GetName() == request.SplitEvent && e.Id == fired[1].Id && request.InHistory(leaf.Leaf, "alice", false) {
+				told = append(told, block.result.Header.Ledger)
+			}
+		}
+	}
+	require.Equal(t, []string{"b", "a"}, told)
 }

@@ -88,3 +88,16 @@ func TestALostOrderIsTriedAgainWhileTheBooksDiffer(t *testing.T) {
 		w.expectBooked(time.Second, 10)
 	})
 }
+
+func TestAnAuditNamesTheConfirmsThatTheLedgerHasNotDrawn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.past(3)
+		forgotten := port.NewID(idOf(1).Series()-1, 7)
+		w.states[forgotten], w.states[port.NewID(forgotten.Series(), 8)] = port.Confirmed, port.Cancelled
+		_, audit := w.lostDeals()
+		last := audit.Findings[len(audit.Findings)-1]
+		if len(audit.Findings) != 2 || last.Kind != connector.Forgotten || last.Hold.ID != forgotten || audit.Unnamed() != (port.Tally{}) {
+			t.Errorf("it finds %v, and leaves %v", audit.Findings, audit.Unnamed())
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"harbourline.example/calltree/internal/protocol/numbered"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -66,7 +67,7 @@ func (s Scope) callsHere() bool {
 }
 
 // SeesLeaf reports whether the key may see an outcome, an event or a posting of its member's. A split is an event of no contract,
-// which names no method. It takes back what the key may have been told, so every key sees it.
+// which names no method. It takes back what the key may have been told, so every key sees it, and whatever mends it.
 func (s Scope) SeesLeaf(leaf *wire.Leaf) bool {
 	switch statement := leaf.Statement.(type) {
 	case *wire.Leaf_Outcome:
@@ -76,23 +77,32 @@ func (s Scope) SeesLeaf(leaf *wire.Leaf) bool {
 		if request.IsJournal(event) { // It has terms, which are not for those who merely read the port's contract.
 			return s.Whole() || s.Witnesses(contractOf(event))
 		}
-		return s.Reads(contractOf(event)+"/") || event.Contract == "" && event.Name == request.SplitEvent
+		return s.Reads(contractOf(event)+"/") || concernsSplit(event)
 	case *wire.Leaf_Posting:
 		return s.Reads(statement.Posting.Key)
 	}
 	return s.Whole()
 }
 
-// contractOf returns the contract that emitted an event. For one of the ledger's own, it returns the contract whose timer that is
-// about, or the port that has booked an order.
+func concernsSplit(event *wire.Event) bool {
+	var booking struct{ Repaired bool }
+	return event.Contract == "" && (event.Name == request.SplitEvent || event.Name == request.MendedEvent ||
+		event.Name == request.BookedEvent && json.Unmarshal(event.Data, &booking) == nil && booking.Repaired)
+}
+
+// contractOf returns the contract that emitted an event. For one of the ledger's own, it returns the contract whose timer or log
+// that is about, or the port that has booked an order.
 func contractOf(event *wire.Event) string {
-	var about struct{ Contract, Port string }
+	var about struct{ Contract, Port, Log string }
 	if event.Contract != "" || json.Unmarshal(event.Data, &about) != nil {
 		return event.Contract
 	}
 	switch event.Name {
 	case request.ScheduledEvent, request.UnscheduledEvent:
 		return about.Contract
+	case numbered.Event:
+		contract, _, _ := strings.Cut(about.Log, "/")
+		return contract
 	case request.BookedEvent, request.JournalEvent:
 		_, port, _ := strings.Cut(about.Port, "/")
 		return port

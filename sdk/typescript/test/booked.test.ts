@@ -37,11 +37,11 @@ const payment = (id: string) => ({ id, method: "cash/core.pay", args: { amount: 
 
 const troubles = (error: { code: number; stdout: string; stderr: string }) => `${error.stdout}${error.stderr}exit ${error.code}`;
 
-async function batch(id: string, timeout: string, until = ["--booked"]): Promise<string> {
+async function batch(id: string, timeout: string): Promise<string> {
   const file = join(devnet.scratch, "calls.jsonl");
   await writeFile(file, `${JSON.stringify({ id, method: "cash/core.pay", args: { amount: 1 } })}\n`);
   const named = ["--rows", "1", "--name", `cash/alice/${id}`];
-  return devnet.cli("batch", file, ...named, "--as", "alice", ...until, "--timeout", timeout, "--json").catch(troubles);
+  return devnet.cli("batch", file, ...named, "--as", "alice", "--booked", "--timeout", timeout, "--json").catch(troubles);
 }
 
 before(async () => {
@@ -99,16 +99,25 @@ test("a hold that has ended the other way is a split, for clients, health and th
 
   confirmed = "held";
   await client.call({ id: "sale", method: "title/shop.sell", args: {}, signers: [alice] }, patient);
-  // A file's first run rehearses its lines, which a port that has stopped refuses.
-  assert.match(await batch("split", "2m", []), /"outcome":"committed"/);
+  await client.call(payment("split"), patient);
   await shows("#deal h2", /not known to be booked/);
   await shows("[aria-label=cash]", /port core is open · 22 booked · 2 ending/);
   confirmed = "cancelled";
   await assert.rejects(client.call(payment("split"), { ...patient, until: "booked" }), { kind: "split" });
-  assert.match(await batch("split", "2m"), /"outcome":"split".*exit 8$/s);
   while (!(await devnet.cli("health").then(() => "", troubles)).includes("SPLIT: the outside system")) await sleep(200);
   await shows("[aria-label=cash]", /port core is stopped · 22 booked · 2 split/);
+  // A file's first run rehearses its lines, which a port that has stopped refuses.
+  assert.match(await batch("split", "2m"), /"outcome":"split".*exit 8$/s);
   await shows("#deal .failure", /split at cash/);
   await shows("#deals tr", /sale.*split/);
   assert.doesNotMatch(await devnet.cli("trace", "sale", "--as", "alice").catch(troubles), /Booked/);
+
+  const lost = [...states].filter(([, state]) => state === "cancelled").map(([id]) => id);
+  for (const id of lost) states.set(id, "confirmed");
+  const file = join(devnet.scratch, "repair.proposal");
+  await devnet.cli("propose", "port-repair", "cash", "core", "--confirm", lost.join(), "--out", file);
+  await devnet.cli("devnet", "approve", file);
+  await devnet.cli("enact", file);
+  await page.locator("#deals tr", { hasText: /sale.*split/ }).first().waitFor({ state: "detached" });
+  await shows("#deals tr", /sale.*committed/);
 });

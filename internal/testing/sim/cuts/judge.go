@@ -112,15 +112,6 @@ func (w *world) judge() error {
 				split[d.id] = append(split[d.id], d.parts[0].at)
 			}
 			droppers[d.id] = slices.Concat(droppers[d.id], outcome.DroppedBy, outcome.Standing.GetDroppedBy())
-			// A firing's id grows old within the retention. The root can then only refuse to call its commit applied, and
-			// the ledger that has lost it must name a period that it could not list.
-			doubted := d.timer != nil && outcome.Brief && outcome.Status == wire.Status_STATUS_COMMITTED && !outcome.Applied
-			for _, p := range d.parts {
-				if doubted && p.at.lossy && len(p.at.View().Cut.GetUnlisted()) > 0 && p.runs(states[p.at]) == "" {
-					w.tally["old firings that only a period names"]++
-					split[d.id], droppers[d.id] = append(split[d.id], d.parts[0].at), append(droppers[d.id], p.at.name)
-				}
-			}
 		}
 		err := w.judgeDeal(d, states, split[d.id], droppers[d.id], committed[d.id])
 		if err == nil && d.timer != nil {
