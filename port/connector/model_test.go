@@ -196,7 +196,7 @@ func (w *world) AskPort(_ context.Context, _ client.Signer, _ string, query *wir
 	})
 	for _, id := range query.GetBookings().GetIds() {
 		booking := wire.Booking_BOOKING_BOOKED
-		if port.ID(id) == w.writtenOff {
+		if port.ID(id) == w.writtenOff || port.ID(id).Series() != idOf(1).Series() {
 			booking = wire.Booking_BOOKING_SPLIT
 		}
 		reply.Bookings = append(reply.Bookings, booking)
