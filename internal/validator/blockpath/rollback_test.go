@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -219,4 +220,30 @@ func TestLaggardsThatAreShownACertificateSignWhatOthersHaveSigned(t *testing.T) 
 		v.execute()
 	}
 	w.until("the blocks are certified", 2*time.Second, func() bool { return l.certificates[first] != nil })
+}
+
+func TestAPeerStopsARunningLedgerThatWasPutBackWithItsClocks(t *testing.T) {
+	for name, test := range map[string]struct{ lost, apart time.Duration }{
+		"it has passed the lost block":    {0, 30 * time.Second},
+		"it is far before the lost block": {3 * Window * time.Second, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			rollBack, imagedAt, kept := w.cash.rollBack(), w.now, w.cash.View().Height
+			w.run(test.lost)
+			w.cross(crossing)
+			w.settle()
+			w.tamper = partition
+			rollBack()
+			maps.DeleteFunc(w.cash.certificates, func(height uint64, _ *wire.Certificate) bool { return height > kept })
+			w.cash.restart()
+			w.cash.each(func(v *validator) { v.skew = imagedAt.Sub(w.now) })
+			w.run(test.apart)
+			w.tamper = nil
+			w.run(20 * time.Second)
+			if !slices.ContainsFunc(w.cash.all, func(v *validator) bool { return errors.Is(v.err, ErrRolledBack) }) {
+				t.Error("it runs on, at block", w.cash.View().Height)
+			}
+		})
+	}
 }
