@@ -113,7 +113,8 @@ func (m *Mesh) connect(l *link, pause time.Duration) {
 				l.discard()
 			}
 			m.noteMismatch(l.Peer, err)
-			soonest, atLeisure = time.Now().Add(wait), time.Now().Add(leisure)
+			// The attempt may be an old one, and a row of those must not keep putting off the next.
+			soonest, atLeisure = time.Now().Add(min(wait, time.Until(soonest))), time.Now().Add(leisure)
 			wait, leisure = min(2*wait, redialEvery), min(2*leisure, leisurelyRedialEvery)
 			if wait == redialEvery && !complained {
 				complained = true

@@ -300,3 +300,23 @@ func FuzzHello(f *testing.F) {
 		}
 	})
 }
+
+func TestTheFailureOfAnOldDialPutsOffNoNewOne(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		cash := newHistory("cash", 0)
+		a, b := n.start(cash.seat(0, 0)), n.start(cash.seat(0, 1))
+		expect(t, b)
+		n.set(func() { n.swallowing = true })
+		a.Send(b.self, Order, []byte("lost"))
+		time.Sleep(2*greetingTimeout + time.Millisecond)
+		for second := range 600 {
+			n.set(func() { clear(n.dials) })
+			time.Sleep(redialEvery)
+			n.set(func() {
+				if n.dials[b.config.Name] == 0 {
+					t.Errorf("in second %d the dials were %v", second, n.dials)
+				}
+			})
+		}
+	})
+}
