@@ -6,7 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/testing/knownbug"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/internal/validator/relay/relaypb"
 )
 
 // Two followers learn of the election first, and then of the last leader's blocks, one at a time. One liar could join their
@@ -41,4 +45,23 @@ func TestNobodyComplainsOfANewcomerWhoseElectionOvertookSeveralBlocks(t *testing
 		verdict = fmt.Errorf("%d complain of the newcomer", l.complainers())
 	}
 	knownbug.Expect(t, verdict, "2 complain of the newcomer")
+}
+
+// Two honest seats have anticipated a block that was then abandoned. Two liars keep those shares, and later get a leaver's key.
+func TestAKeptKeyCannotCompleteAnAbandonedBlockAndStopAValidator(t *testing.T) {
+	w := newWorld(t)
+	l, founders := w.cash, w.cash.View().Validators
+	abandoned := proto.CloneOf(l.blocks[len(l.blocks)-1].Result.Header)
+	abandoned.StateDigest[0]++
+	l.rotate(4)
+	w.settle()
+	const misled, retired, liars = 1<<1 | 1<<2, 1 << 4, 1<<5 | 1<<6
+	shown := &relaypb.Position{Latest: testbed.Certify(founders, misled|retired|liars, encode(abandoned))}
+	v := l.seat(0)
+	if v.err != nil {
+		t.Fatal(v.err)
+	}
+	v.step(func() { v.rollback.checkPosition(w.fx.seat(0).peer, shown, func() {}) })
+	w.run(time.Second)
+	knownbug.Expect(t, v.err, ErrRolledBack.Error())
 }
