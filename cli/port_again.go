@@ -94,7 +94,9 @@ func placeAgain(repair *wire.PortRepair, ledger, path string) (left int, _ error
 func dealsOf(orders ...port.Booked) (deals []*wire.NamedOrder) {
 	for _, b := range orders {
 		if b.Root != "" {
-			deals = append(deals, &wire.NamedOrder{Id: b.Order[:], Root: b.Root, Signers: []string{b.Submitter}, Call: b.ID, Parties: b.Parties})
+			deals = append(deals, &wire.NamedOrder{
+				Id: b.Order[:], Root: b.Root, Signers: []string{b.Submitter}, Call: b.ID, Parties: b.Parties,
+			})
 		}
 	}
 	return deals

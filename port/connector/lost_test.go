@@ -96,7 +96,8 @@ func TestAnAuditNamesTheConfirmsThatTheLedgerHasNotDrawn(t *testing.T) {
 		w.states[forgotten], w.states[port.NewID(forgotten.Series(), 8)] = port.Confirmed, port.Cancelled
 		_, audit := w.lostDeals()
 		last := audit.Findings[len(audit.Findings)-1]
-		if len(audit.Findings) != 2 || last.Kind != connector.Forgotten || last.Hold.ID != forgotten || audit.Unnamed() != (port.Tally{}) {
+		if len(audit.Findings) != 2 || last.Kind != connector.Forgotten || last.Hold.ID != forgotten ||
+			audit.Unnamed() != (port.Tally{}) {
 			t.Errorf("it finds %v, and leaves %v", audit.Findings, audit.Unnamed())
 		}
 	})

@@ -167,7 +167,7 @@ func namesDealOrNone(order *wire.NamedOrder) bool {
 	if len(order.Signers) == 0 {
 		return order.Root == "" && order.Call == ""
 	}
-	return ValidName(order.Root) && ValidID(order.Call) && len(order.Signers) <= limits.Signers && ValidSubmitter(order.Signers[0]) &&
-		len(order.Parties) <= limits.Signers+limits.Parties &&
+	return ValidName(order.Root) && ValidID(order.Call) && len(order.Signers) <= limits.Signers &&
+		ValidSubmitter(order.Signers[0]) && len(order.Parties) <= limits.Signers+limits.Parties &&
 		!slices.ContainsFunc(slices.Concat(order.Signers[1:], order.Parties), func(member string) bool { return !ValidName(member) })
 }
