@@ -9,6 +9,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	_ "harbourline.example/calltree/internal/ledger/ledgerpb"
+	_ "harbourline.example/calltree/internal/order/simplex/simplexpb" // The tables name these packages' messages.
+	_ "harbourline.example/calltree/internal/validator/nodepb"
+	_ "harbourline.example/calltree/internal/validator/relay/relaypb"
 	"harbourline.example/calltree/wire"
 )
 

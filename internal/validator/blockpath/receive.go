@@ -153,7 +153,7 @@ func (c *carrier) keepFindings(streams []*streamCheck) {
 // answerCarrier tells a carrier if more is wanted, or if it is out of date about who leads or what has been followed.
 func (c *carrier) answerCarrier(p *peer, a *arrival, more bool) {
 	if a.from.Ledger == p.name && (more || !c.leads() || len(a.GetHandovers()) > 0) {
-		c.tell(a.from.Key, c.position(p, more))
+		c.tell(p, c.position(p, more), a.from.Key)
 	}
 }
 
@@ -190,8 +190,7 @@ func (c *carrier) passOn(p *peer) {
 // announceLeader tells all the validators of a source who leads here, since any of them may come to lead there.
 func (c *carrier) announceLeader(p *peer) {
 	if c.seat >= 0 && (p.in.executed.Received > 0 || c.caughtUp && rule.PlacedLeaders.In(c.view.Format)) {
-		c.send(c.others(c.Validators(p.name).GetValidators()), mesh.Relay,
-			&relaypb.Message{Body: &relaypb.Message_Position{Position: c.position(p, false)}})
+		c.tell(p, c.position(p, false), c.others(c.Validators(p.name).GetValidators())...)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/internal/validator/relay/relaypb"
@@ -219,11 +220,31 @@ func (c *carrier) offer(p *peer, seat int) {
 	position.OwnHandovers = c.ownHandovers()
 	to := p.out.seat(destination, seat%destination.Seats())
 	to.offeredAt = c.now
-	c.tell(to.key, position)
+	c.tell(p, position, to.key)
 }
 
-func (c *carrier) tell(to mesh.Key, position *relaypb.Position) {
-	c.send([]mesh.Key{to}, mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Position{Position: position}})
+// tell sends a position to some of a peer's validators. A validator drops any message with a field that it does not know, so one
+// whose link shows an earlier release gets only the fields of format 6. Without a link nothing is left out, since an answer
+// counts as a witness's word on the handovers that were offered. At worst that message is lost, and the next is not.
+func (c *carrier) tell(p *peer, position *relaypb.Position, to ...mesh.Key) {
+	for _, key := range to {
+		told := position
+		if c.runsEarlierRelease(p, key) {
+			told = &relaypb.Position{
+				Received: position.Received, Offer: position.Offer, WantsAfter: position.WantsAfter, Leader: position.Leader,
+				Latest: position.Latest, Current: position.Current, Epoch: position.Epoch, Handover: position.Handover,
+			}
+		}
+		c.send([]mesh.Key{key}, mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Position{Position: told}})
+	}
+}
+
+func (c *carrier) runsEarlierRelease(p *peer, validator mesh.Key) bool {
+	if c.PeerSpeaks == nil {
+		return false
+	}
+	format := c.PeerSpeaks(p.name, validator)
+	return format != 0 && !rule.OutcomesWitnessed.In(format)
 }
 
 // takePosition hears where one of a peer's validators stands.
@@ -238,7 +259,7 @@ func (c *carrier) takePosition(from mesh.Peer, p *peer, position *relaypb.Positi
 		answer := c.position(p, lacks && !p.in.holding())
 		answer.Handover = c.handoverOf(p.name, position.GetEpoch())
 		answer.RivalHandover = c.rivalHandover(p.name, position.GetOwnHandovers())
-		c.tell(from.Key, answer)
+		c.tell(p, answer, from.Key)
 	}
 	o := &p.out
 	s := o.seat(destination, n)

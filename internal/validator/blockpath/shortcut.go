@@ -63,8 +63,7 @@ func (c *carrier) askWhoLeads(p *peer) {
 	p.out.askedWhoLeads = c.now
 	position := c.position(p, false)
 	position.Offer = &relaypb.Progress{}
-	to := c.others(c.Validators(p.name).GetValidators())
-	c.send(to, mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Position{Position: position}})
+	c.tell(p, position, c.others(c.Validators(p.name).GetValidators())...)
 }
 
 // takeShortcut keeps a share, and the delivery that may have come with it. A follower does so too, since it may be about to lead.

@@ -93,6 +93,8 @@ type validator struct {
 	// checkTakes is how much longer a task takes if it checks certificates.
 	checkTakes time.Duration
 	armed      time.Time
+	// earlier says that its links show it to run the release before this one.
+	earlier bool
 	// trickles says that its engine hears of each block only when the last has been executed.
 	trickles bool
 	// next is the index of the next block to execute.
@@ -124,13 +126,15 @@ func (script) Run(host contract.Host, args []byte) []byte {
 
 func newWorld(t *testing.T) *world { return newWorldIn(t, limits.Format) }
 
-func newWorldIn(t *testing.T, format uint32) *world {
+func newWorldIn(t *testing.T, format uint32) *world { return newWorldOf(t, format, format) }
+
+func newWorldOf(t *testing.T, cashFormat, fxFormat uint32) *world {
 	w := &world{t: t, now: time.UnixMilli(testbed.StartMs), byKey: map[mesh.Key]*validator{}, delay: ms / 4}
 	w.forget()
 	contracts := []contract.Definition{{Name: "s", Version: 1, Program: script{}}}
 	ledgers, err := testbed.New(testbed.Config{
 		Members: members, Ledgers: []testbed.LedgerConfig{
-			{Name: "cash", Format: format, Contracts: contracts}, {Name: "fx", Format: format, Contracts: contracts},
+			{Name: "cash", Format: cashFormat, Contracts: contracts}, {Name: "fx", Format: fxFormat, Contracts: contracts},
 		},
 	})
 	w.must(err)
@@ -271,6 +275,12 @@ func (l *toy) start(name string) {
 		Speaks: func(key []byte) uint32 {
 			if other := w.byKey[mesh.Key(key)]; other == nil || other.dead {
 				return 0
+			}
+			return limits.Format
+		},
+		PeerSpeaks: func(_ string, key mesh.Key) uint32 {
+			if other := w.byKey[key]; other != nil && other.earlier {
+				return limits.Format - 1
 			}
 			return limits.Format
 		},
