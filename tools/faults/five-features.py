@@ -343,10 +343,10 @@ def repair_port():
                 repairs += ["--confirm" if stands and not twice else "--cancel", f["id"]]
             elif f["kind"] == "split" and f.get("state") == "confirmed":
                 repairs += ["--confirm", f["id"]]
+        if any(f["kind"] == "forgotten" for f in findings):
+            repairs += ["--forgotten", f"audit{turn}.json"]
         if any(f["kind"] == "lost" or f["kind"] == "split" and f.get("state") == "unknown" for f in findings):
             repairs += ["--again", f"audit{turn}.json"]
-        elif found.get("lost"):
-            repairs += ["--lost", found["lost"]]
         done = attempt("propose", "port-repair", "b", "core", *repairs, "--out", file := f"proposal{next(proposals)}")
         if done.returncode == 0:
             run("devnet", "approve", file)
@@ -527,7 +527,7 @@ def main():
     serve("gateway_of_bob", "gateway", "--as", "bob", "--listen", "127.0.0.1:7412")
     clients = [spawn(client) for _ in range(int(os.environ.get("CLIENTS", 24)))]
     spawn(watch_mirrors)
-    chosen = [] if os.environ.get("CONTROL") else os.environ.get("EVENTS", "rotation liars cut-a failover").split()
+    chosen = [] if os.environ.get("CONTROL") else os.environ.get("EVENTS", "rotation liars cut-a failover cut-b").split()
     for name in ["upgrade", *chosen]:
         together(name)
         all_work()

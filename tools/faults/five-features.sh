@@ -5,8 +5,8 @@
 #   five-features.sh CALLTREE OLD     where OLD is the binary of b4049aa6, and calltree-liar lies beside CALLTREE
 #
 # EVENTS lists some of those in five-features.py, and a + joins those that come at once. CONTROL=1 leaves out all but the upgrade.
-# The event cut-b shows the fault of ports-cut-pays-twice-outside.sh. POOLED=1 puts PgBouncer before the database, ENGINE chooses
-# the engine, and KEEP=1 keeps the folder. It uses fixed ports of loopback, so give it a network of its own.
+# POOLED=1 puts PgBouncer before the database, ENGINE chooses the engine, and KEEP=1 keeps the folder. It uses fixed ports of
+# loopback, so give it a network of its own.
 OLD=$(realpath "${2:?the binary of the release before}")
 source "$(dirname "$0")/outside-common.inc"
 new_database
