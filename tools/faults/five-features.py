@@ -502,16 +502,23 @@ def check():
             eventually("the mirror is level", lambda: not difference(), 40)
         except Stuck:
             expect_none(f"keys differ in {schema}", difference())
-        expect_none(f"balances of {schema} are not the sum of their postings", (
-            (key, amount, state[key]) for key, amount in sql(f"select key, sum(amount) from {schema}.postings where key like '%/till/new' group by 1")
-            if int(amount) != state[key]))
         expect_none(f"deals were seen in part in {schema}", halves[schema] - partial)
-        splits = {firings.get(name, name) for name, in sql(f"select id from {schema}.splits join {schema}.deals using (deal)")}
-        member = MIRRORS.get(schema, "auditor").split("/")[0]
-        own = {name for name in partial if member == "auditor" or told[name.split(".")[0]]["signer"].startswith(member)}
-        expect_none(f"split deals of {member}'s are not in {schema}.splits", ((name, places[name]) for name in own - splits))
+        splits = {firings.get(name, name): certain == "t" for name, certain in sql(
+            f"select id, certain from {schema}.splits join {schema}.deals using (deal) order by certain")}
+        expect_none(f"split deals are not in {schema}.splits", ((name, places[name]) for name in partial - splits.keys()))
         # A cut of b may lose a deal's order and leave its payment.
-        expect_none(f"whole deals are in {schema}.splits", (name for name in splits - partial if name in deals and not deals[name]["port"]))
+        expect_none(f"whole deals are split for certain in {schema}", (
+            name for name in splits.keys() - partial if splits[name] and name in deals and not deals[name]["port"]))
+        posted = collections.defaultdict(list)
+        for name, ledger, amount in sql(f"""select id, p.ledger, amount from {schema}.postings p join {schema}.deals using (deal)
+                where key like '%/till/%' and amount > 0 order by 2"""):
+            posted[firings.get(name, name)].append((ledger, int(amount)))
+        # A mirror may leave out a whole deal from before the last switch.
+        owed = posted.keys() | {name for name in deals if name.split(".")[0] not in premature}
+        expect_none(f"deals have other postings in {schema} than on the ledgers", (
+            (name, posted[name], places[name]) for name in owed
+            if posted[name] != [(ledger, deals[name]["amount"]) for ledger in sorted(places[name])]))
+        say(f"{schema} has {len(splits)} splits, of which {sum(splits.values())} are certain")
     found = audit()
     if not found["reconciles"] or found["stopped"]:
         fault(f"the last audit says {found}")
