@@ -118,6 +118,9 @@ test("a hold that has ended the other way is a split, for clients, health and th
   await devnet.cli("propose", "port-repair", "cash", "core", "--confirm", lost.join(), "--out", file);
   await devnet.cli("devnet", "approve", file);
   await devnet.cli("enact", file);
-  await page.locator("#deals tr", { hasText: /sale.*split/ }).first().waitFor({ state: "detached" });
+  await page
+    .locator("#deals tr", { hasText: /sale.*split/ })
+    .first()
+    .waitFor({ state: "detached" });
   await shows("#deals tr", /sale.*committed/);
 });
