@@ -46,7 +46,7 @@ that is missing. Two liars can show them the same under an honest leader, whenev
 ## The fix
 
 Only trying another leader shows whose fault such a delay is. So both delays run up a second debt, of which 2 s are allowed beyond a tenth of all the time. That is five times the usual allowance.
-The idea is from [the work that was set aside](../set-aside-work.md).
+The idea is from [the work that was set aside](../bringing-back.md).
 
 A large input that is new is not charged. Nor is a late certificate while f seats have no link: the rest have then voted for every final block, so the leader has kept it from nobody.
 

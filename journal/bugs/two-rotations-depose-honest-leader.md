@@ -5,7 +5,7 @@
 **How it showed.** Two seats lied, and two others were rotated within half a second. Just after the second handover, the seats followed another leader, though theirs was honest
 and no machine or link had failed. Nothing was lost.
 
-**Causes.** Three seeds were pinned in turn, as changes shifted them. [The work that was set aside](../set-aside-work.md) printed every message of each, and they were not one bug.
+**Causes.** Three seeds were pinned in turn, as changes shifted them. [The work that was set aside](../bringing-back.md) printed every message of each, and they were not one bug.
 
 | seed | cause | fix |
 | --- | --- | --- |
