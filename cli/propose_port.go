@@ -217,6 +217,14 @@ func describePortSettings(t table, p *wire.Port) {
 	}
 }
 
+func describeDealOf(order *wire.NamedOrder) string {
+	deal := fmt.Sprintf("the call %q of %q on %q", order.Call, order.Signers, order.Root)
+	if len(order.Parties) > 0 {
+		deal += fmt.Sprintf(" (with the parties %q)", order.Parties)
+	}
+	return deal
+}
+
 func describePortRepair(t table, repair *wire.PortRepair) {
 	t.row("Change", "repair port "+repair.Port)
 	for _, order := range repair.Orders {
@@ -234,12 +242,12 @@ func describePortRepair(t table, repair *wire.PortRepair) {
 		t.row("  WRITE OFF", fmt.Sprintf("%x; its deal stays split, and the outside system keeps whatever it holds for it", id))
 	}
 	for _, order := range repair.Deals {
-		t.row("  deal of", fmt.Sprintf("%x is the call %q of %q on %q", order.Id, order.Call, order.Signers, order.Root))
+		t.row("  deal of", fmt.Sprintf("%x is %s", order.Id, describeDealOf(order)))
 	}
 	for _, order := range repair.Forgotten {
 		deal := "no deal is named, so nothing keeps that from being paid again"
 		if order.Root != "" {
-			deal = fmt.Sprintf("the call %q of %q on %q is split, and never runs again", order.Call, order.Signers, order.Root)
+			deal = describeDealOf(order) + " is split, and never runs again"
 		}
 		t.row("  ENTER AS BOOKED", fmt.Sprintf("%x; %s", order.Id, deal))
 	}

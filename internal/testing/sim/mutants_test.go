@@ -67,7 +67,7 @@ var tariffMutants = []mutant{
 // The seeds of settlements must catch these, within rareSeeds.
 var settlementMutants = []mutant{
 	{"a fence holds up no commit", Settled, "settle.go", "p != nil && p.Fenced && batch", "p != nil && false && batch"},
-	{"a split is not told", Settled, "decide.go", "l.announceSplit(c.Committed, holder)", ""},
+	{"a split is not told", Settled, "decide.go", "l.announceSplit(c.Committed, holder, nil)", ""},
 }
 
 // These are in what a ledger checks of a settlement's evidence. Only `make mutants` plants more than the first two.
