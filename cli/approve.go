@@ -96,7 +96,8 @@ func (app App) approveCommand() *cobra.Command {
 	}
 	operator := app.validatorsFlags(command)
 	require(command, "validator")
-	asJSON, consent := jsonFlag(command), consentFlag(command)
+	guesses := guessFlag(command)
+	asJSON, consent := jsonFlag(command), consentFlag(command, guesses)
 	shown := new(display)
 	command.RunE = operator.run(func(ctx context.Context, s *session, args []string) error {
 		copies, err := s.loadMotions(args)
@@ -116,7 +117,7 @@ func (app App) approveCommand() *cobra.Command {
 				return err
 			}
 			for _, part := range c.Parts() {
-				if err := app.checkAble(ctx, s, signer.Name, c.Ledger, part); err != nil {
+				if err := app.checkAble(ctx, s, signer.Name, c.Ledger, part, *guesses); err != nil {
 					return err
 				}
 			}
@@ -128,7 +129,7 @@ func (app App) approveCommand() *cobra.Command {
 }
 
 // checkAble refuses a change after which the approver's own validator could not go on.
-func (app App) checkAble(ctx context.Context, s *session, validator, ledger string, part *wire.Proposal) error {
+func (app App) checkAble(ctx context.Context, s *session, validator, ledger string, part *wire.Proposal, guesses bool) error {
 	switch change := part.Change.(type) {
 	case *wire.Proposal_Activation:
 		if change.Activation.Source == "" {
@@ -137,15 +138,19 @@ func (app App) checkAble(ctx context.Context, s *session, validator, ledger stri
 	case *wire.Proposal_Successors:
 		return app.checkSeat(s.target.validator, change.Successors)
 	case *wire.Proposal_Upgrade:
-		return s.checkRelease(ctx, ledger, validator, change.Upgrade)
+		return s.checkRelease(ctx, ledger, validator, change.Upgrade, guesses)
 	}
 	return nil
 }
 
+func guessFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("guess", false,
+		"approve a settlement, a fence for one, or a reopening that may split a deal, or a switch beside an unproved backup")
+}
+
 // consentFlag returns a check that refuses a guess unless the approver has said that it knows it for one, and any settlement
 // that the other ledgers do not bear out.
-func consentFlag(command *cobra.Command) func(context.Context, *session, motionCopy) error {
-	given := command.Flags().Bool("guess", false, "approve a settlement, a fence for one, or a reopening that may split a deal")
+func consentFlag(command *cobra.Command, given *bool) func(context.Context, *session, motionCopy) error {
 	recheck := recheckFlag(command)
 	return func(ctx context.Context, s *session, c motionCopy) error {
 		if c.IsGuess() && !*given {
@@ -189,7 +194,7 @@ func (app App) devnetApproveCommand() *cobra.Command {
 		Use: "approve FILE|FOLDER", Short: "Add the approvals of all of a ledger's validators to a proposal",
 		Example: app.examples("devnet approve admit.proposal"), Args: cobra.ExactArgs(1),
 	}
-	consent := consentFlag(command)
+	consent := consentFlag(command, guessFlag(command))
 	command.RunE = app.targetFlags(command).run(func(ctx context.Context, s *session, args []string) error {
 		copies, err := s.loadMotions(args)
 		sorted, shown := byLedger(copies), new(display)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -51,7 +52,7 @@ func describeUpgrade(t table, upgrade *wire.Upgrade) {
 
 // checkRelease refuses to approve a switch for a validator that does not run a binary which knows the format. A quorum of
 // approvals thus leaves too few seats on the old release to certify the block otherwise, even if a lying leader orders it early.
-func (s *session) checkRelease(ctx context.Context, ledger, name string, upgrade *wire.Upgrade) error {
+func (s *session) checkRelease(ctx context.Context, ledger, name string, upgrade *wire.Upgrade, guesses bool) error {
 	s.RefreshLedgers(ctx, ledger)
 	validators, err := s.Validators(ledger)
 	if err != nil {
@@ -68,5 +69,27 @@ func (s *session) checkRelease(ctx context.Context, ledger, name string, upgrade
 	if health.NewestFormat < upgrade.Format {
 		return fmt.Errorf("%s runs a release that does not know format %d: restart it on this one first", name, upgrade.Format)
 	}
-	return nil
+	if guesses {
+		return nil
+	}
+	return checkBackups(ctx, validators[seat], health.UnprovedBackups)
+}
+
+// checkBackups refuses to open an old ledger to calls while a backup may have blocks that it has lost. It gives a shipper that has
+// just started some seconds to compare the two.
+func checkBackups(ctx context.Context, own *client.Validator, unproved []string) error {
+	for until := time.Now().Add(5 * time.Second); len(unproved) > 0 && time.Now().Before(until); {
+		time.Sleep(200 * time.Millisecond)
+		health, err := own.Health(ctx)
+		if err != nil {
+			break
+		}
+		unproved = health.UnprovedBackups
+	}
+	if len(unproved) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the backup of %s has blocks that %s lacks, or cannot be compared with it, so the ledger's machines may have "+
+		"been put back. Have that shipper run this release, and do what `calltree health` then says of it. To switch without that "+
+		"proof, and give up whatever only that backup has, give --guess", abridge(unproved), own.Name)
 }

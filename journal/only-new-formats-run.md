@@ -37,6 +37,7 @@ The command lost its code for running format 4: proposals of one change each wit
 ## What is left
 
 - A peer in format 6, or on an earlier release, can still call a ledger that waits for its switch. `health` fails for as long as it waits.
+  Both ways to stop that are among the options above. `TestALedgerThatMustSwitchRunsNoCallOfAPeerInFormatSix` is expected to fail.
 - A lying leader can order what honest ones would not. For a proposal it needs a quorum's approvals of something that this release's command does not draft.
 - A tree that began in format 5, and is still in flight when its root is cut, [waits for ledgers that were expelled long before](bugs/cut-beside-format-5-locks-past-switch.md).
 - An old ledger that passes the refusal on does not know its cause, and reports it as a failure that its sender cannot know of. The code is `unavailable` all the same.

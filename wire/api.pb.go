@@ -143,9 +143,11 @@ type HealthResponse struct {
 	// It knows of no validator or observer that ships a backup.
 	NoBackup bool `protobuf:"varint,130,opt,name=no_backup,json=noBackup,proto3" json:"no_backup,omitempty"`
 	// The other seats of its own ledger, by name, that have not answered it for some seconds.
-	Unlinked      []string `protobuf:"bytes,170,rep,name=unlinked,proto3" json:"unlinked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unlinked []string `protobuf:"bytes,170,rep,name=unlinked,proto3" json:"unlinked,omitempty"`
+	// Below format 6, the validators and observers, by name, whose backups are not known to be of this validator's history.
+	UnprovedBackups []string `protobuf:"bytes,214,rep,name=unproved_backups,json=unprovedBackups,proto3" json:"unproved_backups,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HealthResponse) Reset() {
@@ -412,6 +414,13 @@ func (x *HealthResponse) GetNoBackup() bool {
 func (x *HealthResponse) GetUnlinked() []string {
 	if x != nil {
 		return x.Unlinked
+	}
+	return nil
+}
+
+func (x *HealthResponse) GetUnprovedBackups() []string {
+	if x != nil {
+		return x.UnprovedBackups
 	}
 	return nil
 }
@@ -2549,7 +2558,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x19calltree/v1/changes.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\x1a\x18calltree/v1/survey.proto\x1a\x19calltree/v1/witness.proto\"`\n" +
 	"\rHealthRequest\x123\n" +
 	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\x12\x1a\n" +
-	"\bproposal\x18\x02 \x01(\fR\bproposal\"\x95\b\n" +
+	"\bproposal\x18\x02 \x01(\fR\bproposal\"\xc1\b\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -2586,7 +2595,8 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x06judged\x18F \x01(\bR\x06judged\x12\x14\n" +
 	"\x05unmet\x18P \x03(\tR\x05unmet\x12\x1c\n" +
 	"\tno_backup\x18\x82\x01 \x01(\bR\bnoBackup\x12\x1b\n" +
-	"\bunlinked\x18\xaa\x01 \x03(\tR\bunlinked\"\\\n" +
+	"\bunlinked\x18\xaa\x01 \x03(\tR\bunlinked\x12*\n" +
+	"\x10unproved_backups\x18\xd6\x01 \x03(\tR\x0funprovedBackups\"\\\n" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x04cuts\x18\x02 \x01(\rH\x00R\x04cuts\x88\x01\x01\x12\x10\n" +

@@ -93,6 +93,17 @@ func (m *HealthResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnprovedBackups) > 0 {
+		for iNdEx := len(m.UnprovedBackups) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnprovedBackups[iNdEx])
+			copy(dAtA[i:], m.UnprovedBackups[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnprovedBackups[iNdEx])))
+			i--
+			dAtA[i] = 0xd
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if len(m.Unlinked) > 0 {
 		for iNdEx := len(m.Unlinked) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Unlinked[iNdEx])
@@ -2471,6 +2482,12 @@ func (m *HealthResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.UnprovedBackups) > 0 {
+		for _, s := range m.UnprovedBackups {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4175,6 +4192,38 @@ func (m *HealthResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Unlinked = append(m.Unlinked, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 214:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovedBackups", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnprovedBackups = append(m.UnprovedBackups, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

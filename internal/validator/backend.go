@@ -50,6 +50,7 @@ func (n *node) diagnose(reply *wire.HealthResponse) {
 	reply.Warnings, reply.Unreachable, reply.Unlinked = h.Warnings, h.Unreachable, h.Unlinked
 	if r := n.current.Load(); r != nil {
 		reply.Unmet, reply.NoBackup = n.unmet(r.driver.View()), n.backups.none.Load()
+		reply.UnprovedBackups = n.unprovedBackups()
 	}
 }
 

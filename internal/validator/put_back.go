@@ -100,7 +100,7 @@ func (r *replica) reportBackup(to mesh.Key, asks bool, known *nodepb.Known) {
 		report.Last = own.GetLast()
 	}
 	if rule.OutcomesWitnessed.In(r.speaks(to[:])) {
-		report.Handovers, report.Known = marksOf(r.driver.View()), known
+		report.Handovers, report.Known, report.Proved = marksOf(r.driver.View()), known, r.shipping.isProved()
 		report.Ends = slices.DeleteFunc(slices.Clone(own.GetEnds()), isMadeUp)
 	}
 	message, _ := proto.Marshal(&nodepb.Past{Backup: report}) // It has no strings, which alone can make this fail.
@@ -134,6 +134,7 @@ func (r *replica) watchShipped(ctx context.Context) error {
 		if ctx.Err() == nil && r.awaitBackups(reports) {
 			pause /= 4
 		}
+		r.noteUnproved(reports)
 		reports = r.shipped.all()
 		own := reports[r.self]
 		r.exchangeReports(reports, len(shippedIn(own)) > 0 && !checked.passes(r.self, own))
@@ -229,7 +230,8 @@ func (r *replica) checkReports(reports backupReports, checked checkedReports, cu
 func (r *replica) exchangeReports(reports backupReports, news bool) {
 	for _, v := range r.seatsAndObservers() {
 		peer := mesh.Key(v.NodeKey)
-		switch format, asks := r.speaks(v.NodeKey), r.backups.holds() || !isFinal(reports[peer]) || !reports[peer].Running; {
+		asks := r.backups.holds() || !isFinal(reports[peer]) || !reports[peer].Running || slices.Contains(r.unprovedBackups(), v.Name)
+		switch format := r.speaks(v.NodeKey); {
 		case peer == r.self || format == 0:
 		case !rule.CutsNamed.In(format): // An earlier release reports nothing, and waits for nobody.
 			r.shipped.add(peer, &nodepb.BackupReport{Running: true})

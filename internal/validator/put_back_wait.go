@@ -47,6 +47,8 @@ type backupWait struct {
 	contradicted atomic.Bool
 	// none says that the ledger is known to have no backup.
 	none atomic.Bool
+	// unproved names the shippers that keep an old ledger from its switch (put_back_switch.go).
+	unproved atomic.Pointer[[]string]
 
 	// The rest belongs to the replica's watchShipped. shippers are in hex, and sorted. Those that it began with are listed.
 	shippers, listed []string
@@ -144,6 +146,7 @@ func (r *replica) beginBackupWait() {
 	keptNoList := view.Height > 0 && !rule.CutsNamed.In(view.Format)
 	r.backups.begin(r.folder.path(shippersFile), keptNoList, time.Now().Add(cmp.Or(r.BackupPatience, backupPatience)))
 	r.backups.unwitnessed = r.folder.has(unwitnessedFile) || r.folder.has(vouchedFile)
+	r.noteUnproved(nil)
 }
 
 // awaitBackups takes the reports that have been checked, and says whether any is still awaited.

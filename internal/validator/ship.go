@@ -96,6 +96,8 @@ func (s shipping) saved(epoch int, height uint64) {
 	}
 }
 
+func (s shipping) isProved() bool { return s.Shipper != nil && s.IsProved() }
+
 func (s shipping) run(ctx context.Context) error {
 	if s.Shipper == nil {
 		<-ctx.Done() // A part that returns would stop the others.

@@ -16,3 +16,6 @@ and `propose format` names the contracts that lack it. A ledger of format 4 or 5
 From format 7 it refuses, with a cause of its own, unless a signer may read the key. It is no rejection, so such a signer can then send the same id.
 
 **Tests.** `TestADryRunProbesNoHiddenKeyWhileRawIDsAreUnlocated`, `TestACallProbesNoHiddenKeyWhileRawIDsAreUnlocated` and `TestACallProbesNoHiddenKeyAmongTheRawIDs` in `internal/ledger`.
+
+**What is left.** Format 6 still tells, and `TestACallInFormatSixProbesNoHiddenKeyAmongTheRawIDs` is expected to fail. Only execution shows which key an id spells.
+To keep the probes out of their blocks, validators would have to refuse every id with a mark, which would stop honest calls during an upgrade. A peer's calls would still get through.

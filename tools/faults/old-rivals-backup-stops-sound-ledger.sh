@@ -38,7 +38,9 @@ if [ "${WAY:-}" = upgrade ]; then
     start "$v"
     sleep 3
   done
-  decree format
+  step propose format a --as auditor --out switch
+  for v in "${all[@]}"; do step approve switch --validator "$v" --guess; done # The rival's backup is still in the storage.
+  step enact switch
 fi
 sleep 15
 ! grep -m 1 'rolled back' a?.log || fault "a sound ledger has stopped, and at a restart: $(timeout 5 "$calltree" validator a1 2>&1 | tail -n 1)"

@@ -1231,7 +1231,9 @@ type BackupReport struct {
 	// The sender's own blocks. It is present only in the answer to a question.
 	Known *Known `protobuf:"bytes,211,opt,name=known,proto3" json:"known,omitempty"`
 	// The last certificate of each epoch that the sender has read in its backup, even if that has not answered.
-	Ends          []*wire.Certificate `protobuf:"bytes,212,rep,name=ends,proto3" json:"ends,omitempty"`
+	Ends []*wire.Certificate `protobuf:"bytes,212,rep,name=ends,proto3" json:"ends,omitempty"`
+	// The sender's own history has the block with which its backup ends.
+	Proved        bool `protobuf:"varint,213,opt,name=proved,proto3" json:"proved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1320,6 +1322,13 @@ func (x *BackupReport) GetEnds() []*wire.Certificate {
 		return x.Ends
 	}
 	return nil
+}
+
+func (x *BackupReport) GetProved() bool {
+	if x != nil {
+		return x.Proved
+	}
+	return false
 }
 
 // Known is the handovers that a validator has and the asker lacks, and then its latest certificate.
@@ -1610,7 +1619,7 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\thandovers\x18\x04 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12\x1b\n" +
 	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x126\n" +
 	"\x06backup\x18\x06 \x01(\v2\x1e.calltree.node.v1.BackupReportR\x06backup\x12/\n" +
-	"\x05shown\x18\x82\x01 \x03(\v2\x18.calltree.v1.CertificateR\x05shown\"\xbc\x02\n" +
+	"\x05shown\x18\x82\x01 \x03(\v2\x18.calltree.v1.CertificateR\x05shown\"\xd5\x02\n" +
 	"\fBackupReport\x12\x1a\n" +
 	"\breadable\x18\x01 \x01(\bR\breadable\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\bR\banswered\x12,\n" +
@@ -1619,7 +1628,8 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x04asks\x18\x05 \x01(\bR\x04asks\x129\n" +
 	"\thandovers\x18\xd2\x01 \x01(\v2\x1a.calltree.v1.HandoverMarksR\thandovers\x12.\n" +
 	"\x05known\x18\xd3\x01 \x01(\v2\x17.calltree.node.v1.KnownR\x05known\x12-\n" +
-	"\x04ends\x18\xd4\x01 \x03(\v2\x18.calltree.v1.CertificateR\x04ends\"E\n" +
+	"\x04ends\x18\xd4\x01 \x03(\v2\x18.calltree.v1.CertificateR\x04ends\x12\x17\n" +
+	"\x06proved\x18\xd5\x01 \x01(\bR\x06proved\"E\n" +
 	"\x05Known\x12<\n" +
 	"\fcertificates\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\fcertificates\"s\n" +
 	"\x03Run\x122\n" +

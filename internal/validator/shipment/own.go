@@ -26,6 +26,9 @@ var errLocked = errors.New("its folder in storage is under a backup_key that it 
 // errDoubt is why a shelf cannot be proved the ledger's own, and errAwaited is why it cannot yet.
 var errDoubt, errAwaited = errors.New("it cannot prove that folder its own"), errors.New("its backup waits")
 
+// IsProved reports whether the backup has answered, and the present shelf is known to be of the ledger's own history.
+func (s *Shipper) IsProved() bool { return s.own.Load() && s.looked.Load() }
+
 // prove surveys the shelf unless that is known to be the ledger's own, or the block with which it ends is still awaited.
 func (s *Shipper) prove(ctx context.Context) error {
 	if end := s.end.Load(); s.own.Load() && s.label().shelf != 0 || end != nil && errors.Is(s.compare(*end), errAwaited) {
