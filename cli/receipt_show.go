@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"harbourline.example/calltree/wire"
 )
@@ -37,7 +38,11 @@ func (c *checker) noteBlock(header *wire.Header, certificate *wire.Certificate) 
 // showBlocks fails if a ledger has lost the block of any receipt that has passed, and has had no cut for that.
 func (c *checker) showBlocks(ctx context.Context) (err error) {
 	for ledger, runs := range c.blocks {
-		err = errors.Join(err, c.client.Show(ctx, ledger, runs.certificates))
+		compared, failure := c.client.Compare(ctx, ledger, runs.certificates)
+		if err = errors.Join(err, failure); failure == nil && !compared {
+			fmt.Fprintf(c.notes, "The validators of %s no longer have some of these blocks on their disks, so they cannot show whether "+
+				"the ledger has lost those by being restored from old images.\n", ledger)
+		}
 	}
 	return err
 }

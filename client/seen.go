@@ -38,39 +38,61 @@ func (c *Client) Seen() map[string]*wire.Certificate {
 // Show has a ledger's validators compare some certificates with their own blocks, such as those of receipts. They must have
 // been verified. It fails with CodeRolledBack if more validators than may lie have found one that is not of their history, or
 // have other handovers than the Trust. It is refused as unavailable if less than a quorum has taken them all.
+//
+// A validator that has pruned a block finds nothing against its certificate. Use Compare to tell that from having the block.
 func (c *Client) Show(ctx context.Context, ledger string, certificates []*wire.Certificate) error {
+	_, err := c.Compare(ctx, ledger, certificates)
+	return err
+}
+
+// Compare is Show, and also reports whether more validators than may lie still have their own blocks at those heights. If they do
+// not, the ledger cannot tell whether it has lost them.
+func (c *Client) Compare(ctx context.Context, ledger string, certificates []*wire.Certificate) (compared bool, _ error) {
 	validators, err := c.Validators(ledger)
 	if err != nil {
-		return err
+		return false, err
 	}
 	ctx, cancel := Within(ctx, showPatience*time.Duration(1+len(certificates)/limits.ShownCertificates), validators...)
 	defer cancel()
-	answers := make(chan error, len(validators))
-	for _, v := range validators {
-		go func() { answers <- dial.Show(ctx, c.Trust(), ledger, v.conn, certificates) }()
+	type answer struct {
+		compared bool
+		err      error
 	}
-	set, agreeing, contradicting := validators[0].set, 0, 0
+	answers := make(chan answer, len(validators))
+	for _, v := range validators {
+		go func() {
+			compared, err := dial.Compare(ctx, c.Trust(), ledger, v.conn, certificates)
+			answers <- answer{compared, err}
+		}()
+	}
+	set, agreeing, comparing, contradicting := validators[0].set, 0, 0, 0
 	var trouble error
 	for range validators {
-		err := <-answers
-		if _, contradicts := errors.AsType[*dial.ContradictedError](err); contradicts {
+		said := <-answers
+		if _, contradicts := errors.AsType[*dial.ContradictedError](said.err); contradicts {
 			contradicting++
 		}
-		if err == nil {
+		if said.compared {
+			comparing++
+		}
+		if said.err == nil {
 			agreeing++
 		} else {
-			trouble = err
+			trouble = said.err
 		}
 		switch {
 		case contradicting == set.Witnesses():
-			return refused(CodeRolledBack, ledger, fmt.Errorf("%s has lost a block that it had certified: %w", ledger, err))
-		case agreeing == set.Quorum():
-			return nil
+			return false, refused(CodeRolledBack, ledger, fmt.Errorf("%s has lost a block that it had certified: %w", ledger, said.err))
+		case agreeing >= set.Quorum() && comparing >= set.Witnesses():
+			return true, nil
 		}
+	}
+	if agreeing >= set.Quorum() {
+		return false, nil
 	}
 	cause := fmt.Errorf("too few validators of %s have taken the certificates for their own, so it may have lost those blocks: %w",
 		ledger, trouble)
-	return refused(contract.Unavailable, ledger, cause)
+	return false, refused(contract.Unavailable, ledger, cause)
 }
 
 // showSeen is for a request that no session carries, and whose answer would miss what a ledger has lost.

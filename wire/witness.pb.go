@@ -28,10 +28,12 @@ type ShowRequest struct {
 	// At most 32 certificates of this ledger. A cut counts only if the certificates that follow it lead to a later block.
 	Certificates []*Certificate `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	// The handovers that the client knows. They are compared unless the ledger has had more cuts than the client has accepted.
-	Handovers     *HandoverMarks `protobuf:"bytes,215,opt,name=handovers,proto3" json:"handovers,omitempty"`
-	Cuts          uint32         `protobuf:"varint,216,opt,name=cuts,proto3" json:"cuts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Handovers *HandoverMarks `protobuf:"bytes,215,opt,name=handovers,proto3" json:"handovers,omitempty"`
+	Cuts      uint32         `protobuf:"varint,216,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	// The client wants to know whether the validator still has blocks to compare them with.
+	AsksIfCompared bool `protobuf:"varint,213,opt,name=asks_if_compared,json=asksIfCompared,proto3" json:"asks_if_compared,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShowRequest) Reset() {
@@ -83,6 +85,13 @@ func (x *ShowRequest) GetCuts() uint32 {
 		return x.Cuts
 	}
 	return 0
+}
+
+func (x *ShowRequest) GetAsksIfCompared() bool {
+	if x != nil {
+		return x.AsksIfCompared
+	}
+	return false
 }
 
 // HandoverMarks stands for at most 32 handovers in a row.
@@ -149,7 +158,10 @@ type ShowResponse struct {
 	Contradiction string `protobuf:"bytes,2,opt,name=contradiction,proto3" json:"contradiction,omitempty"`
 	// The first epoch that it has ended by another handover than the client's. It has then looked at no certificate, since it would
 	// take later ones for forgeries. The client shows that handover next.
-	PartedAt      *uint64 `protobuf:"varint,215,opt,name=parted_at,json=partedAt,proto3,oneof" json:"parted_at,omitempty"`
+	PartedAt *uint64 `protobuf:"varint,215,opt,name=parted_at,json=partedAt,proto3,oneof" json:"parted_at,omitempty"`
+	// One of the certificates is of a height that it has passed, and its disk has no such block, as after pruning. It is set only
+	// on request.
+	Uncompared    bool `protobuf:"varint,213,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,23 +217,34 @@ func (x *ShowResponse) GetPartedAt() uint64 {
 	return 0
 }
 
+func (x *ShowResponse) GetUncompared() bool {
+	if x != nil {
+		return x.Uncompared
+	}
+	return false
+}
+
 var File_calltree_v1_witness_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_witness_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/witness.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\"\x9b\x01\n" +
+	"\x19calltree/v1/witness.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\"\xc6\x01\n" +
 	"\vShowRequest\x12<\n" +
 	"\fcertificates\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\fcertificates\x129\n" +
 	"\thandovers\x18\xd7\x01 \x01(\v2\x1a.calltree.v1.HandoverMarksR\thandovers\x12\x13\n" +
-	"\x04cuts\x18\xd8\x01 \x01(\rR\x04cuts\"F\n" +
+	"\x04cuts\x18\xd8\x01 \x01(\rR\x04cuts\x12)\n" +
+	"\x10asks_if_compared\x18\xd5\x01 \x01(\bR\x0easksIfCompared\"F\n" +
 	"\rHandoverMarks\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x04R\n" +
 	"firstEpoch\x12\x14\n" +
-	"\x05marks\x18\x02 \x03(\x06R\x05marks\"{\n" +
+	"\x05marks\x18\x02 \x03(\x06R\x05marks\"\x9c\x01\n" +
 	"\fShowResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12$\n" +
 	"\rcontradiction\x18\x02 \x01(\tR\rcontradiction\x12!\n" +
-	"\tparted_at\x18\xd7\x01 \x01(\x04H\x00R\bpartedAt\x88\x01\x01B\f\n" +
+	"\tparted_at\x18\xd7\x01 \x01(\x04H\x00R\bpartedAt\x88\x01\x01\x12\x1f\n" +
+	"\n" +
+	"uncompared\x18\xd5\x01 \x01(\bR\n" +
+	"uncomparedB\f\n" +
 	"\n" +
 	"_parted_atB#Z!harbourline.example/calltree/wireb\x06proto3"
 

@@ -69,6 +69,18 @@ func (m *ShowRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xba
 	}
+	if m.AsksIfCompared {
+		i--
+		if m.AsksIfCompared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.Certificates) > 0 {
 		for iNdEx := len(m.Certificates) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Certificates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -168,6 +180,18 @@ func (m *ShowResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
+	if m.Uncompared {
+		i--
+		if m.Uncompared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.Contradiction) > 0 {
 		i -= len(m.Contradiction)
 		copy(dAtA[i:], m.Contradiction)
@@ -194,6 +218,9 @@ func (m *ShowRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AsksIfCompared {
+		n += 3
 	}
 	if m.Handovers != nil {
 		l = m.Handovers.SizeVT()
@@ -234,6 +261,9 @@ func (m *ShowResponse) SizeVT() (n int) {
 	l = len(m.Contradiction)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Uncompared {
+		n += 3
 	}
 	if m.PartedAt != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.PartedAt))
@@ -305,6 +335,26 @@ func (m *ShowRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 213:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsksIfCompared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsksIfCompared = bool(v != 0)
 		case 215:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Handovers", wireType)
@@ -584,6 +634,26 @@ func (m *ShowResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Contradiction = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 213:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uncompared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Uncompared = bool(v != 0)
 		case 215:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PartedAt", wireType)
@@ -689,6 +759,26 @@ func (m *ShowRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 213:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsksIfCompared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsksIfCompared = bool(v != 0)
 		case 215:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Handovers", wireType)
@@ -972,6 +1062,26 @@ func (m *ShowResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Contradiction = stringValue
 			iNdEx = postIndex
+		case 213:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uncompared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Uncompared = bool(v != 0)
 		case 215:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PartedAt", wireType)

@@ -185,7 +185,7 @@ func (n *node) run(ctx context.Context) error {
 	n.api = api.New(api.Config{
 		Consortium: n.consortium, Ledger: n.ledgerName, Verifier: n.verifier, Backend: backend{n}, NextBlock: n.nextBlock,
 		Fate: n.fate, Stranded: n.stranded, OwnDiskFull: n.ownDiskFull, Speaks: n.speaks, Diagnose: n.diagnose,
-		Show: n.show, Keys: keys, Survey: n.survey,
+		Show: n.show, Lacks: n.lacks, Keys: keys, Survey: n.survey,
 	})
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -2,6 +2,7 @@ package validator
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -118,6 +119,22 @@ func (n *node) show(shown []*wire.Certificate) (contradiction string, _ error) {
 		return "", errNoReplica
 	}
 	return r.takeShown(shown, r.passOn)
+}
+
+// lacks implements the API's Lacks. It reads no history from storage, since every client's session would wait behind that.
+// It is also true of another block at that height, if retired keys may have signed that.
+func (n *node) lacks(shown *wire.Certificate) bool {
+	r := n.current.Load()
+	if r == nil {
+		return true
+	}
+	header, err := certify.ParseHeader(r.consortium, r.ledgerName, shown.GetHeader())
+	if _, next := r.archive.Span(); err != nil || header.Height >= next {
+		return false
+	}
+	isIt := func(own *wire.Certificate) bool { return bytes.Equal(own.GetHeader(), shown.Header) }
+	ours, _ := r.archivedCertificates(header.Height, 1)
+	return !slices.ContainsFunc(ours, isIt) && !slices.ContainsFunc(r.driver.View().Handovers, isIt)
 }
 
 // hearOfShown takes what another validator has passed on.

@@ -232,3 +232,32 @@ func TestNoForgeryStopsALedger(t *testing.T) {
 	c.add(0)
 	c.ready(up...)
 }
+
+func TestAClientIsToldThatAPrunedBlockCannotBeCompared(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up := c.seats[:seven.Quorum]
+	for _, v := range up {
+		v.ArchiveBytes = 1
+	}
+	isCompared := func(shown *wire.Certificate) bool {
+		compared, err := c.client.Compare(c.ctx, "main", []*wire.Certificate{shown})
+		c.must(err)
+		return compared
+	}
+	c.runCalls(up, 1)
+	first := c.client.Seen()["main"]
+	c.runCalls(up, 1)
+	c.runCalls(up, 1)
+	c.start(up...)
+	c.ready(up...)
+	for _, v := range up {
+		c.awaitCheckpoint(v)
+	}
+	if isCompared(first) {
+		t.Error("a block that is pruned counts as compared")
+	}
+	if c.add(0); !isCompared(c.client.Seen()["main"]) {
+		t.Error("the last block is not compared")
+	}
+}

@@ -22,6 +22,23 @@ func (e *ContradictedError) Error() string { return fmt.Sprintf("it says %.400q"
 // which has ended can check nothing later, so it is also shown the handovers from there on. So is one that has ended an epoch
 // otherwise, which is of no use even if it runs on.
 func Show(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn, certificates []*wire.Certificate) error {
+	return (&showing{Conn: conn}).all(ctx, trust, ledger, certificates)
+}
+
+// Compare is Show, and also reports whether the validator still has its own blocks at those heights.
+func Compare(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn, shown []*wire.Certificate) (bool, error) {
+	s := showing{Conn: conn, asks: true}
+	err := s.all(ctx, trust, ledger, shown)
+	return err == nil && !s.uncompared, err
+}
+
+// showing is the requests of one Show or Compare.
+type showing struct {
+	*Conn
+	asks, uncompared bool
+}
+
+func (s *showing) all(ctx context.Context, trust *receipt.Trust, ledger string, certificates []*wire.Certificate) error {
 	trust = trust.Clone()
 	handovers, newest := trust.Handovers(ledger), trust.Validators(ledger).Epoch
 	if len(certificates)+len(handovers) == 0 {
@@ -32,11 +49,11 @@ func Show(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn, 
 			return nil
 		}
 		missed := slices.Concat(handovers[uint64(len(handovers))-(newest-epoch):], certificates[max(len(certificates)-1, 0):])
-		_, err := show(ctx, conn, &wire.ShowRequest{Certificates: missed[:min(len(missed), limits.ShownCertificates)]})
+		_, err := s.show(ctx, &wire.ShowRequest{Certificates: missed[:min(len(missed), limits.ShownCertificates)]})
 		return err
 	}
 	first := certificates[:min(len(certificates), limits.ShownCertificates)]
-	reply, err := show(ctx, conn, &wire.ShowRequest{
+	reply, err := s.show(ctx, &wire.ShowRequest{
 		Certificates: first, Handovers: certify.MarkHandovers(handovers, newest), Cuts: trust.LatestCut(ledger),
 	})
 	switch {
@@ -49,20 +66,22 @@ func Show(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn, 
 		return &ContradictedError{fmt.Sprintf("its epoch %d has ended by another handover than the one shown", *reply.PartedAt)}
 	}
 	for some := range slices.Chunk(certificates[len(first):], limits.ShownCertificates) {
-		if _, err := show(ctx, conn, &wire.ShowRequest{Certificates: some}); err != nil {
+		if _, err := s.show(ctx, &wire.ShowRequest{Certificates: some}); err != nil {
 			return err
 		}
 	}
 	return showFrom(reply.Epoch)
 }
 
-func show(ctx context.Context, conn *Conn, shown *wire.ShowRequest) (*wire.ShowResponse, error) {
-	reply, err := conn.Wary.Show(ctx, connect.NewRequest(shown))
+func (s *showing) show(ctx context.Context, shown *wire.ShowRequest) (*wire.ShowResponse, error) {
+	shown.AsksIfCompared = s.asks
+	reply, err := s.Wary.Show(ctx, connect.NewRequest(shown))
 	if err != nil {
 		return nil, err
 	}
 	if reply.Msg.Contradiction != "" {
 		return nil, &ContradictedError{reply.Msg.Contradiction}
 	}
+	s.uncompared = s.uncompared || reply.Msg.Uncompared
 	return reply.Msg, nil
 }

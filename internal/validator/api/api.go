@@ -70,6 +70,8 @@ type Config struct {
 	// Show, if set, compares the first of some certificates with the validator's blocks. The others matter only after a cut. It
 	// returns how they contradict those blocks, if they do. Its error is ErrForged if they are not genuine.
 	Show func([]*wire.Certificate) (contradiction string, _ error)
+	// Lacks, if set, reports whether the validator has passed a certificate's height, and cannot find that block.
+	Lacks func(*wire.Certificate) bool
 	// Speaks returns the newest format that a validator of this ledger knows, or 0 if there is no link to it.
 	Speaks func(nodeKey []byte) uint32
 }

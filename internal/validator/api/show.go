@@ -37,6 +37,9 @@ func (s *Server) Show(ctx context.Context, req *connect.Request[wire.ShowRequest
 			if errors.Is(err, ErrForged) {
 				from.hangUp()
 			}
+			if err == nil && req.Msg.AsksIfCompared && s.config.Lacks != nil && s.config.Lacks(shown[0]) {
+				reply.Uncompared = true
+			}
 			return err
 		})
 		if errors.Is(err, ErrForged) {

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/witness.proto.
  */
 export const file_calltree_v1_witness: GenFile = /*@__PURE__*/
-  fileDesc("ChljYWxsdHJlZS92MS93aXRuZXNzLnByb3RvEgtjYWxsdHJlZS52MSJ8CgtTaG93UmVxdWVzdBIuCgxjZXJ0aWZpY2F0ZXMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIuCgloYW5kb3ZlcnMY1wEgASgLMhouY2FsbHRyZWUudjEuSGFuZG92ZXJNYXJrcxINCgRjdXRzGNgBIAEoDSIzCg1IYW5kb3Zlck1hcmtzEhMKC2ZpcnN0X2Vwb2NoGAEgASgEEg0KBW1hcmtzGAIgAygGIlsKDFNob3dSZXNwb25zZRINCgVlcG9jaBgBIAEoBBIVCg1jb250cmFkaWN0aW9uGAIgASgJEhcKCXBhcnRlZF9hdBjXASABKARIAIgBAUIMCgpfcGFydGVkX2F0QiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_block]);
+  fileDesc("ChljYWxsdHJlZS92MS93aXRuZXNzLnByb3RvEgtjYWxsdHJlZS52MSKXAQoLU2hvd1JlcXVlc3QSLgoMY2VydGlmaWNhdGVzGAEgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSLgoJaGFuZG92ZXJzGNcBIAEoCzIaLmNhbGx0cmVlLnYxLkhhbmRvdmVyTWFya3MSDQoEY3V0cxjYASABKA0SGQoQYXNrc19pZl9jb21wYXJlZBjVASABKAgiMwoNSGFuZG92ZXJNYXJrcxITCgtmaXJzdF9lcG9jaBgBIAEoBBINCgVtYXJrcxgCIAMoBiJwCgxTaG93UmVzcG9uc2USDQoFZXBvY2gYASABKAQSFQoNY29udHJhZGljdGlvbhgCIAEoCRIXCglwYXJ0ZWRfYXQY1wEgASgESACIAQESEwoKdW5jb21wYXJlZBjVASABKAhCDAoKX3BhcnRlZF9hdEIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_block]);
 
 /**
  * @generated from message calltree.v1.ShowRequest
@@ -38,6 +38,13 @@ export type ShowRequest = Message<"calltree.v1.ShowRequest"> & {
    * @generated from field: uint32 cuts = 216;
    */
   cuts: number;
+
+  /**
+   * The client wants to know whether the validator still has blocks to compare them with.
+   *
+   * @generated from field: bool asks_if_compared = 213;
+   */
+  asksIfCompared: boolean;
 };
 
 /**
@@ -102,6 +109,14 @@ export type ShowResponse = Message<"calltree.v1.ShowResponse"> & {
    * @generated from field: optional uint64 parted_at = 215;
    */
   partedAt?: bigint | undefined;
+
+  /**
+   * One of the certificates is of a height that it has passed, and its disk has no such block, as after pruning. It is set only
+   * on request.
+   *
+   * @generated from field: bool uncompared = 213;
+   */
+  uncompared: boolean;
 };
 
 /**
