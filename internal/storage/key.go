@@ -164,9 +164,15 @@ func readKey(file string) (k key, err error) {
 	if k.secret, err = age.ParseIdentities(strings.NewReader(text)); err == nil {
 		k.reads, k.public = true, publicHalf(k.secret[0])
 		for _, secret := range k.secret[1:] {
-			if id := (key{public: publicHalf(secret)}).id(); id != k.id() {
-				k.retired = append(k.retired, retiredKey{id, secret})
+			earlier := key{public: publicHalf(secret)}
+			if earlier.id() == k.id() {
+				continue
 			}
+			writers, err := keyForWriters(earlier.name())
+			if err != nil {
+				return k, err
+			}
+			k.secret, k.retired = append(k.secret, writers.secret...), append(k.retired, retiredKey{earlier.id(), secret})
 		}
 	}
 	if k.public == nil { // The library's message might quote a part of the secret.

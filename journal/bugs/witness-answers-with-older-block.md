@@ -21,4 +21,7 @@ The asker follows the handovers that it is shown, so it holds the latest block a
 **Tests.** `TestAnObserverThatOutlivesAPutBackStopsTheLedger`, `TestABackupStopsALedgerThoughItsShippersImageIsAnEpochOlderThanTheSeats`, and in `shipment`,
 `TestABackupWhoseEndCannotBeReadHasNotAnswered` and `TestAnOlderTipDoesNotAnswerForAHandoverThatANewPublicKeyHides`. The search no longer stops a ledger on a mere warning.
 
+The stricter rule showed that an earlier secret key in `backup_key` did not open the tips that had been written under it, so the shipper's advice to add that key did not help.
+Now it does (`TestAnEarlierSecretKeyOpensWhatWasStoredForItsWriters`).
+
 **Wrong guess.** A seat that outlives the put-back seemed to need the same stop. It gives the others their lost blocks from its log, and nothing is lost.
