@@ -75,8 +75,8 @@ func (s *session) checkRelease(ctx context.Context, ledger, name string, upgrade
 	return checkBackups(ctx, validators[seat], health.UnprovedBackups)
 }
 
-// checkBackups refuses to open an old ledger to calls while a backup may have blocks that it has lost. It gives a shipper that has
-// just started some seconds to compare the two.
+// checkBackups refuses to open an old ledger to calls while a backup may have blocks that it has lost. It gives a shipper that
+// has just started some seconds to compare the two.
 func checkBackups(ctx context.Context, own *client.Validator, unproved []string) error {
 	for until := time.Now().Add(5 * time.Second); len(unproved) > 0 && time.Now().Before(until); {
 		time.Sleep(200 * time.Millisecond)

@@ -11,9 +11,9 @@ import (
 	"harbourline.example/calltree/internal/validator/nodepb"
 )
 
-// Before format 6 a header does not name its ledger's cut, so after a cut no certificate can stop a ledger that has been put back.
-// Such a ledger takes no call until it switches. So `approve` of the switch asks the approver's own validator whether every backup
-// is of its history. That stops nothing, so it rests on the shippers' word, and on no signature.
+// Before format 6 a header does not name its ledger's cut, so after a cut no certificate can stop a ledger that has been put
+// back. Such a ledger takes no call until it switches. So `approve` of the switch asks the approver's own validator whether every
+// backup is of its history. That stops nothing, so it rests on the shippers' word, and on no signature.
 
 // noteUnproved finds the shippers whose backups are not known to be so.
 func (r *replica) noteUnproved(reports backupReports) {
