@@ -1,6 +1,6 @@
 # A receipt of a lost block can make sound folders look damaged
 
-**Found by** [the search of disasters](../two-histories.md#the-search), in 1 of 60 seeds. It is open.
+**Found by** [the search of disasters](../two-histories.md#the-search), in 2 of 110 runs, with the seeds 51 and 118. It depends on timing, and is open.
 
 **How it shows.** A ledger is put back, orders a block, and is stopped by a witness before it signs that. `recover` is given a receipt of the lost block at that same height.
 It refuses with "a source is damaged", where it should list two histories. Nothing is lost.
