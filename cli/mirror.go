@@ -61,7 +61,7 @@ The password may be in PGPASSWORD or ~/.pgpass, and the other PG variables apply
 		}
 		config.Ledgers = s.Trust().Ledgers
 		if len(*ledgers) > 0 {
-			config.Ledgers = func() []string { return *ledgers }
+			config.Ledgers, config.Partial = func() []string { return *ledgers }, true
 		}
 		return s.mirror(ctx, config)
 	})

@@ -1,7 +1,7 @@
 # The mirror showed half a deal, and did not say so
 
 **How it showed.** A ledger opened after a cut without a deal's root, one ledger had expelled another, a fence held a commit, a payee's deal
-was split, or two ledgers switched to format 7 at different times.
+was split, a ledger had just joined, or two ledgers' changes began at different times.
 
 **Cause.** The sieve took an expulsion, a restarted stream or a ledger's first counts for proof that a batch had arrived. It left all splits
 to their events, which only signers get.

@@ -206,6 +206,7 @@ func (d *database) write(s *sifted) {
 		}
 	}
 	d.next.places(s.parts)
+	d.next.unseen(s.unseen)
 	if d.hasLacked {
 		d.next.forgetFound(s.parts)
 	}
@@ -241,6 +242,9 @@ func (d *database) undo(ctx context.Context, ledger string, height uint64) (map[
 	batch.Queue(`WITH lost AS (DELETE FROM parts WHERE ledger = $1 AND height >= $2 RETURNING deal)
 		INSERT INTO lacking (deal, ledger, certain) SELECT DISTINCT deal, $1, true FROM lost
 		ON CONFLICT (deal, ledger) DO UPDATE SET certain = true, batch = NULL`, ledger, height)
+	batch.Queue(`WITH lost AS (DELETE FROM unseen WHERE ledger = $1 AND height >= $2 RETURNING deal)
+		INSERT INTO lacking (deal, ledger, certain) SELECT DISTINCT deal, $1, false FROM lost
+		WHERE NOT EXISTS (SELECT FROM parts WHERE deal = lost.deal AND ledger = $1) ON CONFLICT DO NOTHING`, ledger, height)
 	batch.Queue("DELETE FROM lacking l WHERE NOT EXISTS (SELECT FROM parts WHERE deal = l.deal)")
 	d.hasLacked = true
 	send := func(ctx context.Context) error { return d.conn.SendBatch(ctx, &batch).Close() }

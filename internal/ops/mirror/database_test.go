@@ -309,3 +309,17 @@ func TestOutsideAMissingPartIsInSplitsUntilItComes(t *testing.T) {
 		ts.expect(splits, step.want)
 	}
 }
+
+func TestOutsideACutNamesADealWhoseLostPartTheMemberCouldNotSee(t *testing.T) {
+	t.Parallel()
+	for lost, seen := range map[string][2][]client.Deal{"title": {nil, {saleAtHolder}}, "cash": {{saleAtRoot}, nil}} {
+		ts, s := newTables(t), newPair().greeted()
+		ts.write(s.block("title", &wire.StreamCount{Sent: 2, Commits: 2}, seen[0]...))
+		ts.write(s.block("cash", &wire.StreamCount{Received: 2}, seen[1]...))
+		const splits = "SELECT coalesce(string_agg(dropped_by || certain, ' '), 'none') FROM splits"
+		ts.cut(lost, 3)
+		ts.expect(splits, "(none)")
+		ts.cut(lost, 2)
+		ts.expect(splits, "("+lost+"false)")
+	}
+}

@@ -50,6 +50,9 @@ func (s *sieve) noteSendings() {
 			if sent := s.sendingOf(p); sent != nil {
 				s.noteUnread(p, sent)
 				s.markUnproved(p, sent)
+				if len(p.Signers) == 0 {
+					p.DecidedAt, p.Holders = sent.Height, sent.Holders
+				}
 			}
 		}
 	}
@@ -68,8 +71,11 @@ func (s *sieve) judge(waiting map[string]bool, out *sifted) {
 	for reference, d := range deals {
 		if s.beginsTooLate(d) {
 			put(&out.leftOut, reference, true)
-		} else if lacks := s.lacksOf(d); len(lacks) > 0 {
+			continue
+		}
+		if lacks := s.lacksOf(d); len(lacks) > 0 {
 			put(&out.lacks, reference, lacks)
 		}
+		out.unseen = append(out.unseen, s.unseenOf(d)...)
 	}
 }

@@ -43,11 +43,11 @@ func (l *lane) noteCounts() {
 
 // lackAt returns false if a ledger has been seen to send a batch to a peer, or to take it from there.
 func (s *sieve) lackAt(ledger, peer string, sent bool, batch uint64) (lack, bool) {
-	l := s.Lanes[ledger]
+	l, found := s.Lanes[ledger], lack{Ledger: ledger, End: end{peer, sent, stream.StartOf(batch)}, Batch: batch}
 	if l == nil {
-		return lack{}, false
+		return found, !s.partial
 	}
-	own, found := l.Counts[peer], lack{Ledger: ledger, End: end{peer, sent, stream.StartOf(batch)}, Batch: batch}
+	own := l.Counts[peer]
 	found.Level = !own.Levelling && !own.Expelled && !s.Lanes[peer].Counts[ledger].Expelled
 	return found, l.Reached[found.End] < batch
 }
@@ -92,7 +92,7 @@ func (s *sieve) lacksOf(parts deal) []lack {
 			all.mark(found)
 		}
 		switch {
-		case p.Root == p.Ledger || s.Lanes[p.Root] == nil:
+		case p.Root == p.Ledger || s.Lanes[p.Root] == nil && s.partial:
 		case p.Settled: // The root may not have it yet.
 			all.mark(lack{Ledger: p.Root})
 		default:
@@ -111,4 +111,28 @@ func (s *sieve) lacksOf(parts deal) []lack {
 		})
 	}
 	return slices.Collect(maps.Values(all.Lacks))
+}
+
+// unseen is a ledger that may have a part which the member cannot see, in a block up to some height.
+type unseen struct {
+	deal, ledger string
+	height       uint64
+}
+
+// unseenOf returns nothing for a signer, whom the ledgers tell of each split.
+func (s *sieve) unseenOf(d deal) (all []unseen) {
+	i := slices.IndexFunc(d, func(p *part) bool { return p.DecidedAt > 0 })
+	if i < 0 || slices.ContainsFunc(d, func(p *part) bool { return len(p.Signers) > 0 }) {
+		return nil
+	}
+	p := d[i]
+	if !d.isOn(p.Root) {
+		all = append(all, unseen{p.Reference, p.Root, p.DecidedAt})
+	}
+	for _, holder := range p.Holders {
+		if l := s.Lanes[holder]; l != nil && !d.isOn(holder) {
+			all = append(all, unseen{p.Reference, holder, l.Cursor.Height})
+		}
+	}
+	return all
 }

@@ -11,6 +11,14 @@ func (s *script) places(parts []*part) {
 	s.copy("parts (deal, ledger, height)", rows)
 }
 
+func (s *script) unseen(all []unseen) {
+	var rows fields
+	for _, u := range all {
+		rows = rows.row(3).uuid(u.deal).text(u.ledger).bigint(int64(u.height))
+	}
+	s.copy("unseen (deal, ledger, height)", rows)
+}
+
 // lacks passes over a part that an earlier transaction has stored.
 func (s *script) lacks(byDeal map[string][]lack) {
 	var deals, ledgers, certain, peers, sent, batches fields

@@ -105,3 +105,14 @@ func TestALostBatchWithNoCommitNamesNoDeal(t *testing.T) {
 		t.Errorf("the mirror shows %q", got)
 	}
 }
+
+func TestADealWithALedgerThatIsNotYetKnownIsNamed(t *testing.T) {
+	for _, partial := range []bool{false, true} {
+		r := newReading(t, "a")
+		r.partial = partial
+		r.block("a", 1, 0, counts{{Ledger: "new", Sent: 2, Commits: 2, Received: 2}}, started(1, "to", "a", 0), started(1, "from", "new", 2))
+		if got := said(r.sift()); got != map[bool]string{false: "a a without new without new", true: "a a"}[partial] {
+			t.Errorf("the mirror shows %q. It leaves ledgers out: %t", got, partial)
+		}
+	}
+}

@@ -50,7 +50,9 @@ type Config struct {
 	Member     client.Signer
 	Consortium []byte
 	// Ledgers is asked from time to time, so that one which joins later is mirrored too.
-	Ledgers  func() []string
+	Ledgers func() []string
+	// Partial says that those are only some of the ledgers.
+	Partial  bool
 	Postgres *pgx.ConnConfig
 	Schema   string
 	// FromNow leaves out the deals from before a ledger was first mirrored.
@@ -187,6 +189,7 @@ func (p *pass) open(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	p.sieve.partial = p.Partial
 	for name := range p.sieve.Lanes {
 		if !slices.Contains(p.Ledgers(), name) {
 			return fmt.Errorf("%w: the schema also mirrors %s, which cannot be left out; choose another schema", errUnsuitable, name)

@@ -84,6 +84,10 @@ CREATE TABLE parts (
 CREATE INDEX ON parts (deal);
 ALTER TABLE parts REPLICA IDENTITY FULL;
 
+-- The ledgers that may have a part which the member cannot see, in a block up to that height.
+CREATE TABLE unseen (LIKE parts);
+ALTER TABLE unseen REPLICA IDENTITY FULL;
+
 -- The parts that the mirror has seen a cut take away, and those that it cannot rule out until a ledger reaches a batch.
 CREATE TABLE lacking (
     deal    uuid,

@@ -28,6 +28,8 @@ type sieve struct {
 	Lanes map[string]*lane
 	// Begun is set once records and balances have been listed.
 	Begun bool
+	// partial is set if the owner has left ledgers out. Otherwise one with no lane has joined, and the client has yet to learn of it.
+	partial bool
 }
 
 // lane is what has been read of one ledger.
@@ -88,6 +90,9 @@ type part struct {
 	Levelled, Settled bool
 	// Unread are the ledgers that may have a part of its deal in a block that will not be read.
 	Unread []string
+	// DecidedAt and Holders are those of its sending. They are kept only if the member has not signed.
+	DecidedAt uint64
+	Holders   []string
 	// Lacks is by ledger.
 	Lacks map[string]lack
 	// needed is set if a listing may show some of its deal.
@@ -267,7 +272,8 @@ type sifted struct {
 	records  map[string]record
 	balances map[string]client.BalanceChange
 	// lacks is by deal.
-	lacks map[string][]lack
+	lacks  map[string][]lack
+	unseen []unseen
 }
 
 // record has no JSON if it is gone, and no deal if it was listed or its deal is left out.
