@@ -32,7 +32,7 @@ func (l *lane) begin(block *client.ChangedBlock) {
 // isLate reports whether some of the ledger's blocks come before.
 func (b *beginning) isLate() bool { return b.Height > 1 }
 
-// follows reports whether a deal had started in time to have a part before. No ledger runs one that is further ahead of its clock.
+// follows reports whether a deal had started in time to have a part before. No ledger runs one from further ahead.
 func (b *beginning) follows(p *part) bool {
 	const timeDigits = 12
 	startedMs, _ := strconv.ParseInt(p.Reference[:min(timeDigits, len(p.Reference))], 16, 64) // The client has encoded it.
@@ -51,7 +51,8 @@ func (b *beginning) mayHaveSent(p *part) bool {
 // mayHaveTaken is the same for a participant, and the batches with the commit. It may have had some of the next batch.
 func (b *beginning) mayHaveTaken(p *part, among batches) bool {
 	from := b.Counts[p.Root]
-	return b.isLate() && among.After < from.Received || (among.After == from.Received || from.Levelling || from.Expelled) && b.follows(p)
+	unsure := among.After == from.Received || from.Levelling || from.Expelled
+	return b.isLate() && among.After < from.Received || unsure && b.follows(p)
 }
 
 // firstRead returns the first batch at an end of which no commit comes before.

@@ -193,8 +193,11 @@ func TestOutsideWhatAnIndexCannotHoldIsStoredAllTheSame(t *testing.T) {
 	save := func(height uint64, value []byte, account string) {
 		t.Helper()
 		err := ts.save(height, client.Deal{
-			Args: value, Events: []client.DealEvent{{Data: value}}, Postings: []client.BalanceChange{{Key: account, Balance: int64(height)}},
-			Records: []client.RecordChange{{Key: "cash/a", JSON: []byte("1")}, {Key: "cash/b", JSON: value}, {Key: "cash/c", JSON: []byte("3")}},
+			Args: value, Events: []client.DealEvent{{Data: value}},
+			Postings: []client.BalanceChange{{Key: account, Balance: int64(height)}},
+			Records: []client.RecordChange{
+				{Key: "cash/a", JSON: []byte("1")}, {Key: "cash/b", JSON: value}, {Key: "cash/c", JSON: []byte("3")},
+			},
 		})
 		if err := cmp.Or(err, ts.wait()); err != nil {
 			t.Fatal(err)

@@ -30,7 +30,8 @@ func (s *sieve) sendingOf(p *part) *sending {
 	}
 	all := root.Sendings
 	if p.Root == p.Ledger {
-		if i := sort.Search(len(all), func(i int) bool { return all[i].Height >= p.Height }); i < len(all) && all[i].Height == p.Height {
+		i := sort.Search(len(all), func(i int) bool { return all[i].Height >= p.Height })
+		if i < len(all) && all[i].Height == p.Height {
 			return &all[i]
 		}
 		return nil

@@ -63,7 +63,9 @@ func TestADealThatIsNotProvedWholeIsNamed(t *testing.T) {
 		got  *sifted
 		want string
 	}{
-		"it arrives":                      {sends(newPair().greeted(), saleAtRoot).block("cash", &counts{Received: 2}, saleAtHolder), "cash title"},
+		"it arrives": {
+			sends(newPair().greeted(), saleAtRoot).block("cash", &counts{Received: 2}, saleAtHolder), "cash title",
+		},
 		"its part is not for this member": {sends(newPair().greeted(), saleAtRoot).block("cash", &counts{Received: 2}), "title"},
 		"the holder opens without the root": {
 			sends(newPair().greeted(), signed).block("cash", &counts{Received: restart, Levelling: true, Expelled: true}),
@@ -98,9 +100,9 @@ func TestAStreamsFirstBatchIsNoSettlement(t *testing.T) {
 
 func TestALostBatchWithNoCommitNamesNoDeal(t *testing.T) {
 	r := newReading(t, "a", "b", "c")
-	r.block("a", 1, 0, counts{{Ledger: "b", Sent: 1, Commits: 1}, {Ledger: "c", Sent: 1}}, started(1, "sale", "a", 0))
-	r.block("b", 1, 0, counts{{Ledger: "a", Received: 1}})
-	r.block("c", 1, 0, counts{{Ledger: "a", Received: stream.Start(0, 1)}})
+	r.block("a", 1, counts{{Ledger: "b", Sent: 1, Commits: 1}, {Ledger: "c", Sent: 1}}, started(1, "sale", "a", 0))
+	r.block("b", 1, counts{{Ledger: "a", Received: 1}})
+	r.block("c", 1, counts{{Ledger: "a", Received: stream.Start(0, 1)}})
 	if got := said(r.sift()); got != "a" {
 		t.Errorf("the mirror shows %q", got)
 	}
@@ -110,7 +112,8 @@ func TestADealWithALedgerThatIsNotYetKnownIsNamed(t *testing.T) {
 	for _, partial := range []bool{false, true} {
 		r := newReading(t, "a")
 		r.partial = partial
-		r.block("a", 1, 0, counts{{Ledger: "new", Sent: 2, Commits: 2, Received: 2}}, started(1, "to", "a", 0), started(1, "from", "new", 2))
+		r.block("a", 1, counts{{Ledger: "new", Sent: 2, Commits: 2, Received: 2}},
+			started(1, "to", "a", 0), started(1, "from", "new", 2))
 		if got := said(r.sift()); got != map[bool]string{false: "a a without new without new", true: "a a"}[partial] {
 			t.Errorf("the mirror shows %q. It leaves ledgers out: %t", got, partial)
 		}

@@ -21,7 +21,9 @@ import (
 // idle is a ledger that makes an empty block whenever it is told to.
 type idle chan struct{}
 
-func (i idle) Changes(ctx context.Context, _ client.Signer, _ string, span client.ChangeRange) iter.Seq2[*client.ChangedBlock, error] {
+func (i idle) Changes(
+	ctx context.Context, _ client.Signer, _ string, span client.ChangeRange,
+) iter.Seq2[*client.ChangedBlock, error] {
 	return func(yield func(*client.ChangedBlock, error) bool) {
 		for height := span.From.Height + 1; ; height++ {
 			at := client.Moment{Height: height, Time: time.Unix(1e9, 0), Cursor: client.Cursor{Height: height}}
@@ -62,7 +64,8 @@ func TestOutsideAMirrorOutlastsSilentServers(t *testing.T) {
 	ledger, upToDate := make(idle, 1), 0
 	var notes []string
 	err = Run(ctx, Config{
-		Source: ledger, Member: client.Signer{Name: "alice", Key: identity.GenerateKey()}, Ledgers: func() []string { return []string{"cash"} },
+		Source: ledger, Member: client.Signer{Name: "alice", Key: identity.GenerateKey()},
+		Ledgers:  func() []string { return []string{"cash"} },
 		Postgres: connection, Schema: "calltree",
 		Note: func(format string, args ...any) {
 			notes = append(notes, fmt.Sprintf(format, args...))

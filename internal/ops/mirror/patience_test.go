@@ -10,10 +10,13 @@ import (
 func TestASlowStatementGetsItsTimeAndAnOldSilenceIsForgotten(t *testing.T) {
 	var p patience
 	now := time.Unix(1e9, 0)
-	for _, step := range []struct{ later, times time.Duration }{{0, 1}, {0, 2}, {time.Hour, 4}, {2 * silenceLasts, 1}, {0, 2}} {
+	for _, step := range []struct {
+		later   time.Duration
+		doubled int
+	}{{0, 0}, {0, 1}, {time.Hour, 2}, {2 * silenceLasts, 0}, {0, 1}} {
 		now = now.Add(step.later)
-		if got := p.limit(now); got != step.times*failover.QueryTimeout {
-			t.Errorf("the limit is %v, and should be %d times the first", got, step.times)
+		if got := p.limit(now); got != failover.QueryTimeout<<step.doubled {
+			t.Errorf("the limit is %v, and should have doubled %d times", got, step.doubled)
 		}
 		p = p.after(now)
 	}

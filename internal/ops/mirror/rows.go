@@ -97,10 +97,12 @@ func (p *part) name() string {
 }
 
 // moveDeals comes before insertDeals, which sees only one shelf.
-const moveDeals = `WITH moved AS (DELETE FROM ONLY %s WHERE deal = ANY($1::uuid[]) RETURNING *) INSERT INTO %s SELECT * FROM moved`
+const moveDeals = `WITH moved AS (DELETE FROM ONLY %s WHERE deal = ANY($1::uuid[]) RETURNING *)
+	INSERT INTO %s SELECT * FROM moved`
 
 // A deal comes twice if a ledger has lost its part in a cut, and has it again. The root's part then says more than any other.
-const insertDeals = `INSERT INTO %s AS deals SELECT unnest($1::uuid[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]),
+const insertDeals = `INSERT INTO %s AS deals
+	SELECT unnest($1::uuid[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]),
 		string_to_array(unnest($5::text[]), ' '), unnest($6::text[]), unnest($7::jsonb[]), unnest($8::jsonb[]), unnest($9::text[]),
 		unnest($10::bigint[]), unnest($11::timestamptz[])
 	ON CONFLICT (deal) DO UPDATE SET submitter = coalesce(deals.submitter, excluded.submitter), id = coalesce(deals.id, excluded.id),

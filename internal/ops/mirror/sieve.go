@@ -28,7 +28,7 @@ type sieve struct {
 	Lanes map[string]*lane
 	// Begun is set once records and balances have been listed.
 	Begun bool
-	// partial is set if the owner has left ledgers out. Otherwise one with no lane has joined, and the client has yet to learn of it.
+	// partial is set if the owner has left ledgers out. Otherwise one with no lane has just joined.
 	partial bool
 }
 
@@ -139,10 +139,11 @@ func (s *sieve) add(ledger string, block *client.ChangedBlock) {
 		if deal.IsNotice() { // Its commit came in this batch, or in an earlier one.
 			deal.Batch = counts[deal.Root].Received
 		}
+		tookFirst := earlier[deal.Root].Received == 0 && counts[deal.Root].Received > 0
 		l.Held = append(l.Held, &part{
 			Deal: deal, Ledger: ledger, Height: height, TimeMs: block.At.Time.UnixMilli(),
 			Levelled: earlier[deal.Root].Levelling || counts[deal.Root].Levelling,
-			Settled:  deal.Batch == settledBatch && !deal.IsNotice() && (earlier[deal.Root].Received > 0 || counts[deal.Root].Received == 0),
+			Settled:  deal.Batch == settledBatch && !deal.IsNotice() && !tookFirst,
 		})
 		for _, posting := range deal.Postings {
 			put(&l.Latest, posting.Key, posting.Balance)
