@@ -50,7 +50,7 @@ func (l *books) emitChangeLog() {
 				Levelling: p.Restart != nil || p.holdsFencedCommit(),
 			})
 		}
-		p.lastCommits, p.consuming = 0, 0
+		p.lastCommits = 0
 	}
 	for _, part := range l.changes.Close() {
 		if l.has(rule.ChangeLogs) {

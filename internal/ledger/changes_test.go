@@ -7,6 +7,8 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/changelog"
 	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -88,4 +90,24 @@ func TestALogSaysThatACommitIsStillToComeWhileAFenceHoldsIt(t *testing.T) {
 	expect(true)
 	w.wantAnswer("b", commitOn(serial, w.statements("b", serial, "c d")...), "")
 	expect(false)
+}
+
+// A mirror that has read the root as far as that batch would otherwise take the deal for whole.
+func TestALogGivesASettledCommitNoBatchThatCameInItsBlock(t *testing.T) {
+	w := newWorld(t, "b f 0\nc f 0", nil)
+	serial, receipt := w.strandBoth()
+	w.wantAnswer("b", expulsion("a"), "")
+	b := w.ledger("b")
+	result := w.block(b, &wire.Payload{
+		Deliveries: []*wire.Delivery{b.Forged("a", [][]byte{testbed.Encode(&ledgerpb.Batch{Version: limits.Version})})},
+		Decrees:    [][]byte{b.Decree(commitBy(serial, receipt))},
+	})
+	var leaves [][]byte
+	for _, leaf := range result.Leaves {
+		leaves = append(leaves, leaf.Bytes)
+	}
+	pieces := must(changelog.Read(leaves)).Pieces
+	if len(pieces) == 0 || pieces[0].Deal.GetBatch() != 1 {
+		t.Errorf("the block has logged %v\n%q", pieces, w.log)
+	}
 }

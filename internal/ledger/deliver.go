@@ -34,6 +34,7 @@ func (l *Ledger) deliver(block *Block) {
 		before, chain := from.Received, from.ReceivedChain
 		waits := func(batch *stream.Inbound) bool { return l.waitsForStamp(from, batch) }
 		decoded := from.Consume(parcel, waits, fits, func(batch *stream.Inbound) { l.receive(from, parcel, batch) })
+		from.consuming = 0
 		if from.trees.fences > 0 {
 			decoded += l.readBehindFence(from, parcel)
 		}

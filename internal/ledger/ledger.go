@@ -84,7 +84,7 @@ type peer struct {
 	founder           bool
 	// saidWithheld is set from when a batch says that the peer has withheld messages until the block has acted on that.
 	saidWithheld bool
-	// lastCommits is the last batch in which this block has sent it commits, and consuming the last that it has begun to take.
+	// lastCommits is the last batch in which this block has sent it commits, and consuming the one that it is taking now.
 	lastCommits, consuming uint64
 	// stamp is the horizon as of the block's last message for the peer that may depend on a lapse.
 	stamp int64
