@@ -39,14 +39,13 @@ func (b *beginning) follows(p *part) bool {
 	return b.isLate() && startedMs <= b.TimeMs+limits.ClockLeadMs
 }
 
-// mayHaveSent reports whether a root may have decided a participant's part before. The batch says nothing of a commit that came
-// by levelling, or of one that was settled.
+// mayHaveSent reports whether a root may have decided a participant's part before.
 func (b *beginning) mayHaveSent(p *part) bool {
-	if p.Levelled || p.Settled {
-		return b.follows(p)
-	}
-	return b.isLate() && p.Batch <= b.Counts[p.Ledger].Sent
+	return b.isLate() && !p.isOutOfTurn() && p.Batch <= b.Counts[p.Ledger].Sent
 }
+
+// isOutOfTurn reports whether the rest of a part's deal may have been stored long before. Such a part is never left out.
+func (p *part) isOutOfTurn() bool { return p.Levelled || p.Settled }
 
 // mayHaveTaken is the same for a participant, and the batches with the commit. It may have had some of the next batch.
 func (b *beginning) mayHaveTaken(p *part, among batches) bool {
@@ -69,7 +68,7 @@ func (b *beginning) firstRead(e end) uint64 {
 // noteUnread adds to a part the ledgers that may have had another part of its deal before their beginnings.
 func (s *sieve) noteUnread(p *part, sent *sending) {
 	for _, holder := range sent.Holders {
-		if l := s.Lanes[holder]; l != nil && holder != p.Ledger && l.Beginning.mayHaveTaken(p, sent.Batches[holder]) {
+		if l := s.Lanes[holder]; l != nil && !p.isOutOfTurn() && l.Beginning.mayHaveTaken(p, sent.Batches[holder]) {
 			p.Unread = with(p.Unread, holder)
 		}
 	}

@@ -88,3 +88,13 @@ func TestADealThatLosesAHeldPartToPruningIsLeftOut(t *testing.T) {
 	r.block("c", 1, counts{{Ledger: "a", Received: 1}})
 	r.stores("first@a")
 }
+
+func TestAPartThatIsAppliedAgainIsNeverLeftOut(t *testing.T) {
+	r := newReading(t, "a", "b")
+	r.block("a", 10, counts{{Ledger: "b", Sent: 9}})
+	r.block("b", 10, counts{{Ledger: "a", Received: 8, Levelling: true}})
+	r.block("b", 11, counts{{Ledger: "a", Received: 9}}, started(10, "again", "a", 9))
+	if got := said(r.sift()); got != "b without a" {
+		t.Errorf("the mirror shows %q", got)
+	}
+}

@@ -95,6 +95,8 @@ func (s *sieve) lacksOf(parts deal) []lack {
 		case p.Root == p.Ledger || s.Lanes[p.Root] == nil && s.partial:
 		case p.Settled: // The root may not have it yet.
 			all.mark(lack{Ledger: p.Root})
+		case p.Levelled && s.Lanes[p.Root] != nil && s.Lanes[p.Root].Beginning.follows(p):
+			all.mark(lack{Ledger: p.Root})
 		default:
 			if found, unproved := s.lackAt(p.Root, p.Ledger, true, p.Batch); unproved {
 				all.mark(found)
