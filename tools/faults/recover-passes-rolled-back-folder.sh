@@ -11,7 +11,7 @@ storage_fails
 crash $(folders a)
 for v in $(folders a); do cp -a "$v" "$v.image"; done
 start $(folders a)
-for i in {1..20}; do run call a/t.go '{"path": ["b"]}' --as bob --timeout 60s; done
+for i in {1..20}; do run call a/t.go '{"path": ["b"]}' --as bob --patience 60s --timeout 60s; done
 crash $(folders a)
 storage_returns
 for v in $(folders a); do

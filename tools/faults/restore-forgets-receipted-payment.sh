@@ -11,7 +11,7 @@ crash $(folders bank)
 for v in $(folders bank); do cp -a "$v/data" "$v.image"; done
 storage_fails
 start $(folders bank)
-run call bank/t.spend {} --as bob --id first --receipt first.receipt --timeout 60s
+run call bank/t.spend {} --as bob --id first --receipt first.receipt --patience 60s --timeout 60s
 crash $(folders bank)
 wipe $(folders bank)
 storage_returns

@@ -143,8 +143,7 @@ func (j *Job) findSplit(ctx context.Context) error {
 		return fmt.Errorf("%s has been split since it was reported: %w\nRun the same command again for each line's outcome",
 			split.Id, split.Err())
 	case err != nil:
-		reason := "its lines could not be checked at the end, so run the same command again, which pays nothing twice: " + err.Error()
-		return &client.Error{Kind: client.ErrUnknown, Code: client.CodePending, Reason: reason}
+		return unrecorded(err)
 	}
 	return nil
 }
@@ -162,10 +161,14 @@ func despiteInterrupt(ctx context.Context, step func(context.Context) error) err
 // end goes on even after an interrupt. Until it is done, next month's equal lines would pass for paid.
 func (j *Job) end(ctx context.Context) error {
 	err := despiteInterrupt(ctx, func(ctx context.Context) error { return j.sender.end(ctx, j.claim) })
-	if err == nil {
-		return nil
+	if err != nil {
+		return unrecorded(err)
 	}
-	// The mark may yet arrive, so the exit code must not be one that promises a second run.
+	return nil
+}
+
+// unrecorded has no kind. The mark may yet arrive, so the exit code must not be one that promises a second run.
+func unrecorded(err error) error {
 	return fmt.Errorf("every line has its final outcome, but the end of the run may not have been recorded: %s\n"+
 		"Do not send these lines under a new name, nor use this one for other payments. "+
 		"Run the same command again, which pays nothing twice: it records the end, or says that the run has ended", err.Error())
