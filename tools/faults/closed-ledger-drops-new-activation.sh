@@ -19,6 +19,7 @@ storage_returns
 run recover $(folders a) --cut a.cut
 start $(folders a)
 step accept a.cut --none
+await_start a
 enact contract a fee --source fee2.star --version 2
 reopen a.cut
 says call a/fee.rate --as bob --patience 2s --json

@@ -20,6 +20,7 @@ storage_returns
 run recover $(folders a) --cut a.cut
 start $(folders a)
 run accept a.cut --none
+await_start a
 [ -n "${CONTROL:-}" ] || schedule
 reopen a.cut
 [ -z "${CONTROL:-}" ] || schedule

@@ -202,3 +202,12 @@ judge_nothing_lost() {
   ((lost == 0)) || fault "$lost confirmed deals are lost or split"
   echo "ok: $(wc -l <confirmed) confirmed deals are all there, and $splits others are split"
 }
+
+# await_start LEDGER waits until a quorum of it answers its first validator's operator.
+await_start() {
+  local until=$((SECONDS + 60))
+  until says describe "$1" --validator "${1}0"; do
+    ((SECONDS < until)) || give_up "$1 has not started: $(tail -n 1 out)"
+    sleep 0.2
+  done
+}
