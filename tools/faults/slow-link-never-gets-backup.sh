@@ -3,7 +3,7 @@
 # history has 8 MiB and must arrive within a minute, so it is given up and begun again for ever. History goes before the checkpoint, so
 # there is never a backup. `health` does warn. CONTROL=1: the link carries 200 kB/s.
 . "$(dirname "$0")/standalone.inc"
-bucket; prepare; launch; fill 150; sleep 12
+bucket; prepare; launch; fill 75; sleep 12
 rate=100000; [ -z "$CONTROL" ] || rate=200000; echo rate $rate >trouble
 size=$(du -sb v0/data/archive | cut -f1); ((size < 12000000)) || bad "the history has $size bytes"
 signal TERM v0; ship_to_bucket v0; start v0; began=$SECONDS; healthy
