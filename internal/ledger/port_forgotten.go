@@ -35,7 +35,8 @@ func (l porting) checkForgotten(book *orders.Book, all []*wire.NamedOrder) *wire
 	for _, order := range all {
 		id := port.ID(order.Id)
 		_, open := book.Find(id)
-		if open || id.DrawnBy(book.Drawn) || id.Compare(book.LastDrawn()) > 0 || l.lastBooking(book, id) == wire.Booking_BOOKING_BOOKED {
+		if open || id.DrawnBy(book.Drawn) || id.Compare(book.LastDrawn()) > 0 ||
+			l.lastBooking(book, id) == wire.Booking_BOOKING_BOOKED {
 			return l.fault(contract.Invalid, reason.OrderNotForgotten, id)
 		}
 	}
