@@ -14,7 +14,7 @@ step recover a0 a1 a2 a3 --cut first.cut --seat 4=n4/public.json --seat 5=n5/pub
 ! grep -q 'Nothing is missing' out || fault "the cut claims to be whole"
 
 start liar-a2 liar-a3 a4 a5 a6
-run call a/t.go '{"path": ["b"]}' --as bob --network old-net --id fork0-a-b --timeout 60s
+run call a/t.go '{"path": ["b"]}' --as bob --network old-net --id fork0-a-b --patience 60s --timeout 60s
 crash liar-a2 liar-a3 a4 a5 a6
 new=(a0 a1 a2 a3 n4 n5 n6)
 start "${new[@]}"
