@@ -2,6 +2,7 @@
 # A cut of a port's ledger loses a sale that the database has booked. The member follows the manual, and sends the sale again under
 # its id. The audit must name that payment, and after the repair the sale must be split, and paid for once.
 # TIMER=1 has a timer make the sale, so that nobody sends anything again. CONTROL=1 takes the backup after the sale.
+# OWN=1 gives the port a contract of its own.
 source "$(dirname "$0")/outside-common.inc"
 need jq
 new_database; bank_tables
@@ -17,7 +18,19 @@ method(sell, takes = {"title": str}, any_member = True)
 method(plan, takes = {"title": str, "wait": int}, any_member = True)
 END
 q devnet deploy a shop.star
-database_port postgres://
+if [ -z "${OWN:-}" ]; then
+  database_port postgres://
+else
+  cat >core.star <<'END'
+def pay(ctx, to, amount):
+    return ctx.ask("pay", {"from": ctx.submitter, "to": to, "amount": amount})
+method(pay, takes = {"to": str, "amount": int}, called_by = ["a/shop"])
+END
+  sed -i 's/"from": ctx.submitter, //' shop.star
+  q devnet deploy a core.star; q devnet deploy a shop.star
+  q port deploy a/core --postgres postgres://
+  govern port a core --place "$(head -n 1 out)" --witnesses bank
+fi
 behind connector.log "$C" port run a/core --postgres postgres:// --as bank
 sale() { "$C" call a/shop.sell "{\"title\": \"$1\"}" --id "$1" --as alice --booked --patience 60s --timeout 90s >out 2>&1; }
 paid() { sql -c "select balance from accounts where name = 'bob'"; }
