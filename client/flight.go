@@ -210,7 +210,8 @@ func (f *flight) retry(now time.Time, refusal *Error) {
 	pause := min(backoffFirst<<min(f.attempt-1, 8), backoffCap)
 	f.retryAt = now.Add(max(refusal.RetryAfter, pause/2) + rand.N(pause/2))
 	switch {
-	case f.keys[0] == nil, request.ForOtherCut(f.outcome.Outcome), !inherited && !f.patientAt(f.retryAt):
+	case f.keys[0] == nil, request.ForOtherCut(f.outcome.Outcome), refusal.Code == CodeSplit,
+		!inherited && !f.patientAt(f.retryAt):
 		f.giveUp(now, nil)
 	case inherited:
 		f.enter(resting)

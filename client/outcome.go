@@ -96,6 +96,9 @@ func (o *Outcome) faultError() *Error {
 	if o.Status == wire.Status_STATUS_REFUSED {
 		failure.Kind = ErrRefused
 	}
+	if o.Fault.GetCause() == string(reason.PortPaid) { // Its root has lost the deal too, and so can only refuse it.
+		failure.Kind, failure.Code, failure.RetryAfter = ErrSplit, CodeSplit, 0
+	}
 	if o.Brief {
 		failure.Code, failure.Ledger = cmp.Or(failure.Code, CodeNoDetail), cmp.Or(failure.Ledger, o.Statement.Header().Ledger)
 		failure.Reason = fmt.Sprintf("it was decided in block %d, which has the reason", o.Height)

@@ -78,7 +78,8 @@ async function follow(flight: Flight): Promise<Outcome> {
     const ofEarlierSubmission = outcome.attempt > attempt || (attempt === 1 && certified.repeated && !nonce);
     const backoffMs = Math.min(firstBackoffMs * 2 ** (outcome.attempt - 1), longestBackoffMs);
     const pauseMs = Math.max(error.retryAfterMs, backoffMs / 2) + (Math.random() * backoffMs) / 2;
-    const patient = !nonce && !forOtherCut(certified) && performance.now() + pauseMs <= retryUntil;
+    const final = forOtherCut(certified) || error.kind === "split";
+    const patient = !nonce && !final && performance.now() + pauseMs <= retryUntil;
     current ||= Boolean(nonce);
     nonce = undefined;
     const doubt = (cause: unknown) => {

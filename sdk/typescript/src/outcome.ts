@@ -121,6 +121,8 @@ export class CertifiedOutcome implements Outcome {
       const reason = `the submitter has used the id ${this.id} for another call; ${describeStanding(this.#rival)}`;
       return new CalltreeError("invalid", "id_reused", reason, details);
     }
+    // Its root has lost the deal too, and so can only refuse it.
+    if (fault?.cause === "port_paid") return new CalltreeError("split", "split", reasonOf(fault), { ...details, retryAfterMs: 0 });
     if (fault) return faultError(fault, this);
     if (this.status !== "too_old" && this.status !== "running" && this.status !== "unknown") return undefined;
     const [code, reason] = doubts[this.status];

@@ -155,6 +155,7 @@ func (r *run) collectLosses(ctx context.Context) error {
 	r.askAfterLosses(ctx)
 	r.askBookings(ctx)
 	err := errors.Join(r.catchUp(ctx), r.closeFeeds(ctx))
+	r.sendSplitsAgain(ctx, false) // Their roots refuse them anew, which adds to the histories that have just been compared.
 	for _, folder := range must(filepath.Glob(r.Validators)) {
 		err = errors.Join(err, r.noteStops(filepath.Base(folder), folder))
 	}
@@ -177,8 +178,24 @@ func (r *run) askAfterLosses(ctx context.Context) {
 		}
 		if split[call.Name()] != nil && r.Cuts {
 			r.expect(record.Atomic, call.Name(), "split", "whole")
-		} else if split[call.Name()] != nil && !call.Plan.Impostor {
-			_, err := r.spare.Do(ctx, r.request(call, client.DefaultPatience))
+		}
+	}
+	r.sendSplitsAgain(ctx, true)
+}
+
+// sendSplitsAgain sends either the splits that their roots have named, or those that only the port's ledger has.
+func (r *run) sendSplitsAgain(ctx context.Context, knownToRoot bool) {
+	split := record.Splits(r.record.History)
+	for _, call := range r.calls {
+		namers := split[call.Name()]
+		if namers == nil || r.Cuts || call.Plan.Impostor {
+			continue
+		}
+		request := r.request(call, client.DefaultPatience)
+		root, _, _ := strings.Cut(request.Method, "/")
+		onlyPort := root != portLedger && !slices.ContainsFunc(namers, func(ledger string) bool { return ledger != portLedger })
+		if onlyPort != knownToRoot {
+			_, err := r.spare.Do(ctx, request)
 			r.expect(record.Named, "sending "+call.Name()+" again, which is split", answer(err), "split", "id_reused")
 		}
 	}
