@@ -91,12 +91,18 @@ func (o *Outcome) failure() *Error {
 	return failure
 }
 
+// paidInLostBlocks reports whether a port has carried out a deal that its root has lost too, and so can only refuse. That is a
+// participant's word, and counts only after a cut of the root.
+func paidInLostBlocks(outcome *wire.Outcome, rootCuts uint32) bool {
+	return rootCuts > 0 && outcome.Status == wire.Status_STATUS_REFUSED && outcome.Fault.GetCause() == string(reason.PortPaid)
+}
+
 func (o *Outcome) faultError() *Error {
 	failure := faultError(o.Fault)
 	if o.Status == wire.Status_STATUS_REFUSED {
 		failure.Kind = ErrRefused
 	}
-	if o.Fault.GetCause() == string(reason.PortPaid) { // Its root has lost the deal too, and so can only refuse it.
+	if paidInLostBlocks(o.Outcome, o.Statement.Header().Cuts) {
 		failure.Kind, failure.Code, failure.RetryAfter = ErrSplit, CodeSplit, 0
 	}
 	if o.Brief {

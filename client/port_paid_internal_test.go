@@ -1,20 +1,26 @@
 package client
 
 import (
-	"errors"
 	"testing"
 
-	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
 
-func TestADealThatAPortHasPaidInLostBlocksIsSplit(t *testing.T) {
-	for cause, want := range map[reason.Cause]error{reason.PortPaid: ErrSplit, reason.PortStopped: ErrRefused} {
-		fault := &wire.Fault{Code: contract.Unavailable, Ledger: "cash", Cause: string(cause), Details: []string{"cash/core"}}
-		outcome := &Outcome{Outcome: &wire.Outcome{Status: wire.Status_STATUS_REFUSED, Fault: fault}}
-		if err := outcome.faultError(); !errors.Is(err, want) {
-			t.Errorf("the cause %s gives %v", cause, err)
+func TestAPortsWordThatItHasPaidCountsOnlyAfterACutOfTheRoot(t *testing.T) {
+	for _, c := range []struct {
+		cause  reason.Cause
+		status wire.Status
+		cuts   uint32
+		split  bool
+	}{
+		{reason.PortPaid, wire.Status_STATUS_REFUSED, 1, true},
+		{reason.PortPaid, wire.Status_STATUS_REFUSED, 0, false},
+		{reason.PortPaid, wire.Status_STATUS_REJECTED, 1, false},
+		{reason.PortStopped, wire.Status_STATUS_REFUSED, 1, false},
+	} {
+		if paidInLostBlocks(&wire.Outcome{Status: c.status, Fault: &wire.Fault{Cause: string(c.cause)}}, c.cuts) != c.split {
+			t.Errorf("%+v is judged otherwise", c)
 		}
 	}
 }

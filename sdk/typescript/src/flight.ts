@@ -86,7 +86,11 @@ async function follow(flight: Flight): Promise<Outcome> {
       const reason = `${describe(cause)}; the last attempt that was seen was ${error.message}`;
       return new CalltreeError("unknown", "pending", reason, { ledger: statement.ledger, cause });
     };
-    if (submitter && (ofEarlierSubmission || (patient && (await setTimeout(pauseMs, true, { signal }).catch(() => false))))) {
+    if (
+      submitter &&
+      ((ofEarlierSubmission && error.kind !== "split") ||
+        (patient && (await setTimeout(pauseMs, true, { signal }).catch(() => false))))
+    ) {
       attempt = outcome.attempt + 1;
       try {
         signed = await signedInTime(draft.retry(attempt, submitter, sign), signal);

@@ -5,6 +5,7 @@ import { decodeJson } from "./json.js";
 import { reasonOf } from "./reason.js";
 import { CalltreeError, type Json, type Order, type Outcome, type Segment, type Statement } from "./results.js";
 import { unseal } from "./sealed.js";
+import { headerOf } from "./statement.js";
 
 const actedBy = "acted by";
 
@@ -122,7 +123,8 @@ export class CertifiedOutcome implements Outcome {
       return new CalltreeError("invalid", "id_reused", reason, details);
     }
     // Its root has lost the deal too, and so can only refuse it.
-    if (fault?.cause === "port_paid") return new CalltreeError("split", "split", reasonOf(fault), { ...details, retryAfterMs: 0 });
+    if (this.status === "refused" && fault?.cause === "port_paid" && headerOf(this.#statement)?.cuts)
+      return new CalltreeError("split", "split", reasonOf(fault), { ...details, retryAfterMs: 0 });
     if (fault) return faultError(fault, this);
     if (this.status !== "too_old" && this.status !== "running" && this.status !== "unknown") return undefined;
     const [code, reason] = doubts[this.status];

@@ -195,7 +195,10 @@ func (r *run) sendSplitsAgain(ctx context.Context, knownToRoot bool) {
 		root, _, _ := strings.Cut(request.Method, "/")
 		onlyPort := root != portLedger && !slices.ContainsFunc(namers, func(ledger string) bool { return ledger != portLedger })
 		if onlyPort != knownToRoot {
-			_, err := r.spare.Do(ctx, request)
+			outcome, err := r.spare.Do(ctx, request)
+			if onlyPort && outcome != nil && !outcome.Repeated && outcome.Fault.GetCause() != "id_reused" {
+				r.expect(record.Durable, "the new outcome of "+call.Name()+", which is split", outcome.Fault.GetCause(), "port_paid")
+			}
 			r.expect(record.Named, "sending "+call.Name()+" again, which is split", answer(err), "split", "id_reused")
 		}
 	}
