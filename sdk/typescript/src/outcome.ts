@@ -1,3 +1,4 @@
+import { parseCursor } from "./cursor.js";
 import { faultError } from "./errors.js";
 import { decode, hex } from "./format.js";
 import { type Outcome as Certified, type Span, SpanSchema, Status, TraceSchema } from "./gen/calltree/v1/call_pb.js";
@@ -5,7 +6,6 @@ import { decodeJson } from "./json.js";
 import { reasonOf } from "./reason.js";
 import { CalltreeError, type Json, type Order, type Outcome, type Segment, type Statement } from "./results.js";
 import { unseal } from "./sealed.js";
-import { headerOf } from "./statement.js";
 
 const actedBy = "acted by";
 
@@ -123,7 +123,7 @@ export class CertifiedOutcome implements Outcome {
       return new CalltreeError("invalid", "id_reused", reason, details);
     }
     // Its root has lost the deal too, and so can only refuse it.
-    if (this.status === "refused" && fault?.cause === "port_paid" && headerOf(this.#statement)?.cuts)
+    if (this.status === "refused" && fault?.cause === "port_paid" && parseCursor(this.#statement.next)[2] > 0)
       return new CalltreeError("split", "split", reasonOf(fault), { ...details, retryAfterMs: 0 });
     if (fault) return faultError(fault, this);
     if (this.status !== "too_old" && this.status !== "running" && this.status !== "unknown") return undefined;
