@@ -1,7 +1,4 @@
-.PHONY: build test test-all race faults soak mutants profile lint generate release sdk test-web test-outside solidity example-ports
-
-VERSION = $(shell git describe --tags --always --dirty --match 'v[0-9]*')
-RELEASE = calltree-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+.PHONY: build test test-all race faults soak mutants profile lint generate release sdk test-web test-outside test-chart solidity example-ports
 
 build:
 	go build -o bin/ ./cmd/...
@@ -15,7 +12,7 @@ test:
 	@echo 'Those are the quick tests. make test-all runs the rest too, in about two hours of CPU time.'
 
 test-all:
-	go test -timeout 30m ./...
+	go test -timeout 50m ./...
 	@echo 'Tests that need other programs are run by make test-outside and make test-web.'
 
 OUTSIDE = $(sort $(dir $(shell grep -rlx --include='*_test.go' --exclude-dir=node_modules '//go:build outside' .)))
@@ -36,32 +33,16 @@ test-outside: $(SOLIDITY)/node_modules
 	cd $(SOLIDITY) && node compile.js --check
 	PATH="$(CURDIR)/$(SOLIDITY)/node_modules/.bin:$$PATH" go test -tags outside -timeout 30m -run '^TestOutside' $(OUTSIDE)
 
+# Tests the Helm chart against a real kube-apiserver. tools/chart.sh says what it needs.
+test-chart: build
+	PATH="$(CURDIR)/bin:$$PATH" tools/chart.sh
+
 # Moves a title against a token on a chain and a row in PostgreSQL. It needs what test-outside needs, and psql and curl.
 example-ports: build $(SOLIDITY)/node_modules
 	@PATH="$(CURDIR)/bin:$(CURDIR)/$(SOLIDITY)/node_modules/.bin:$$PATH" go run ./tools/ports sandbox examples/ports/deal.sh
 
-ENGINES = ./internal/order/comet ./internal/order/simplex
-CONCURRENT = ./client/... ./internal/budget ./internal/thread ./internal/ops/... $(ENGINES) \
-	$(filter-out %/blockpath,$(shell go list ./internal/validator/...))
-CONCURRENT_COMMANDS = TestCoSigningThroughTheInbox|TestGoverningSeveralLedgers|TestAPayeeKeepsItsBooks
-
-RACE = go test -race -count 1 -timeout 30m
-# The timers of package synctest share one context of the detector, which can crash if two threads use it at once
-# (golang/go#78156). So the tests that use that package get one thread, and all others get many.
-TIMED = $(ENGINES) $(shell grep -rl --include='*_test.go' --exclude-dir=blockpath 'synctest\.Test' \
-	./client ./internal/budget ./internal/thread ./internal/ops ./internal/validator | xargs dirname | sort -u)
-TIMERS = $(shell awk -F'[ ()]' '/^func / {name = $$2} /synctest\.Test|RunUndisturbed/ {print "^" name "$$"}' $(TIMED:=/*_test.go) | paste -sd'|' -)
-
-# Runs the packages that have goroutines under the race detector. A test that fails there fails it, and so does any
-# report, even one from a child process. Reports are long, so the two accesses of each are shown again at the end.
 race:
-	dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && export GORACE="log_path=$$dir/race atexit_sleep_ms=0" && \
-		{ $(RACE) -cpu 1 -run '$(TIMERS)' $(TIMED) & timers=$$!; \
-		  $(RACE) -parallel 16 -skip '$(TIMERS)' $(CONCURRENT) && \
-		  $(RACE) -run ThreadsChange ./internal/ledger ./internal/scenario/inmemory && $(RACE) ./internal/scenario/replay && \
-		  $(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
-		  others=$$?; wait $$timers && [ $$others = 0 ]; }; \
-		status=$$?; grep -rh '' $$dir || exit $$status; grep -rhE -A8 ' at 0x[0-9a-f]+ by ' $$dir; exit 1
+	tools/race.sh
 
 # Runs the scripts that kill, wipe and recover real validators. tools/faults/run says what it needs.
 faults: sdk/typescript/node_modules
@@ -81,15 +62,27 @@ DISASTERS = 1000
 # How long each of the six searches for costly inputs runs.
 SEARCH = 10m
 
+SEARCHES = ledgers validators five cuts batches disasters ordering costs
+SOAK = go test -count 1 -timeout 0 -v
+
+# Runs the searches side by side, each to its end, and leaves their output in dist/soak. make soak-cuts runs only that one.
+# Each takes an eighth of the cores, since a seed's memory is up to 1 GiB.
 soak:
-	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run 'TestSeeds|TestSettlementSeeds' -first $(FIRST) -seeds $(SEEDS)
-	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run TestWholeValidators -first $(FIRST) -whole $(WHOLE) -bls $(BLS) -bursts $(BURSTS) -rotating $(ROTATING)
-	GOGC=400 go test ./internal/testing/fleet -count 1 -timeout 0 -run TestAnyFive -first $(FIRST) -seeds $(FIVE)
-	GOGC=400 go test ./internal/testing/sim/cuts -count 1 -timeout 0 -v -run EveryDeal -seed $(FIRST) -seeds $(WHOLE)
-	go test ./internal/ops/batch -count 1 -timeout 0 -v -run PaidAtMostOnce -seed $(FIRST) -seeds $(SEEDS)
-	go test ./internal/validator -count 1 -timeout 0 -run NoSeriesOfDisasters -first-disaster $(FIRST) -disasters $(DISASTERS)
-	go test ./internal/order/simplex/replica -count 1 -timeout 0 -v -run TestSimulation -seed $(FIRST) -seeds $(SEEDS)
-	go test ./internal/scenario/cost -count 1 -timeout 0 -v -skip TakenOut -seed $(FIRST) -for $(SEARCH)
+	GOMAXPROCS=$$((($$(getconf _NPROCESSORS_ONLN) + 7) / 8)) $(MAKE) -j -k $(SEARCHES:%=soak-%)
+
+soak-%:
+	mkdir -p dist/soak
+	$(SOAK_$*) >dist/soak/$*.log 2>&1 || { grep -E '^ *--- FAIL' dist/soak/$*.log; exit 1; }
+
+SOAK_ledgers = GOGC=400 $(SOAK) ./internal/testing/sim -run 'TestSeeds|TestSettlementSeeds' -first $(FIRST) -seeds $(SEEDS)
+SOAK_validators = GOGC=400 $(SOAK) ./internal/testing/sim -run TestWholeValidators \
+	-first $(FIRST) -whole $(WHOLE) -bls $(BLS) -bursts $(BURSTS) -rotating $(ROTATING)
+SOAK_five = GOGC=400 $(SOAK) ./internal/testing/fleet -run TestAnyFive -first $(FIRST) -seeds $(FIVE)
+SOAK_cuts = GOGC=400 $(SOAK) ./internal/testing/sim/cuts -run EveryDeal -seed $(FIRST) -seeds $(WHOLE)
+SOAK_batches = $(SOAK) ./internal/ops/batch -run PaidAtMostOnce -seed $(FIRST) -seeds $(SEEDS)
+SOAK_disasters = $(SOAK) ./internal/validator -run NoSeriesOfDisasters -first-disaster $(FIRST) -disasters $(DISASTERS)
+SOAK_ordering = $(SOAK) ./internal/order/simplex/replica -run TestSimulation -seed $(FIRST) -seeds $(SEEDS)
+SOAK_costs = $(SOAK) ./internal/scenario/cost -skip TakenOut -seed $(FIRST) -for $(SEARCH)
 
 # Also plants the bugs that the simulator needs thousands of seeds to catch.
 mutants:
@@ -126,19 +119,9 @@ sdk: $(SDK)/node_modules
 generate: $(SDK)/node_modules
 	go tool -modfile=tools/buf/go.mod buf generate
 	go tool -modfile=tools/buf/go.mod buf generate --template buf.borrow.gen.yaml
-	perl -pi -e 's/\bwire(?=\.[A-Z]| ")/wirepb/g' internal/ledger/ledgerpb/*_vtproto.pb.go
+	perl -pi -e 's/\bwire(?=\.[A-Z]| ")/wirepb/g' internal/ledger/ledgerpb/*_vtproto.pb.go internal/validator/nodepb/*_vtproto.pb.go \
+		internal/validator/relay/relaypb/*_vtproto.pb.go
 	go tool -modfile=tools/buf/go.mod buf generate --template $(SDK)/buf.gen.yaml
 
-# Without this, blst needs instructions that older x86 processors lack.
-release: export CGO_CFLAGS = -O2 -D__BLST_PORTABLE__
-release:
-	rm -rf dist/$(RELEASE)
-	go build -trimpath -ldflags='-s -X harbourline.example/calltree/cli.release=$(VERSION)' -o dist/$(RELEASE)/ ./cmd/...
-	git archive HEAD | tar -x -C dist/$(RELEASE) LICENSE README.md docs deploy examples
-	go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/... | sort -u | \
-		while read -r module dir; do \
-			echo "==== $$module"; find "$$dir" -maxdepth 1 -type f \( -iname 'licen*' -o -iname 'notice*' -o -iname 'copying*' \) -exec cat {} +; \
-		done >dist/$(RELEASE)/THIRD-PARTY-LICENSES
-	tar -czf dist/$(RELEASE).tar.gz -C dist $(RELEASE)
-	rm -r dist/$(RELEASE)
-	cd dist && shasum -a 256 $(RELEASE).tar.gz | tee $(RELEASE).tar.gz.sha256
+release: sdk
+	tools/release.sh dist

@@ -11,4 +11,4 @@ plugins:
     out: .
     opt: [module=harbourline.example/calltree, features=marshal+size+unmarshal]
     strategy: all
-    types: [calltree.v1, calltree.ledger.v1]
+    types: [calltree.v1, calltree.ledger.v1, calltree.node.v1, calltree.relay.v1, calltree.simplex.v1]

@@ -111,13 +111,16 @@ require (
 require (
 	filippo.io/age v1.3.2
 	github.com/KimMachineGun/automemlimit v1.0.2
+	github.com/coreos/go-oidc/v3 v3.22.0
 	github.com/jackc/pgx/v5 v5.13.0
 	github.com/minio/minio-go/v7 v7.4.1
 	golang.org/x/time v0.16.0
+	google.golang.org/genproto v0.0.0-20261110000943-09e21b237f2c
 )
 
 require (
 	filippo.io/hpke v0.4.0 // indirect
+	github.com/go-jose/go-jose/v4 v4.1.8 // indirect
 	github.com/jackc/pgpassfile v1.0.0 // indirect
 	github.com/jackc/pgservicefile v0.0.0-20240606120523-5a60cdf6a761 // indirect
 	github.com/jackc/puddle/v2 v2.2.3 // indirect
@@ -130,6 +133,7 @@ require (
 	github.com/rs/xid v1.6.0 // indirect
 	github.com/tinylib/msgp v1.6.4 // indirect
 	github.com/zeebo/xxh3 v1.1.0 // indirect
+	golang.org/x/oauth2 v0.37.0 // indirect
 	gopkg.in/ini.v1 v1.67.3 // indirect
 )
 
@@ -139,14 +143,3 @@ require (
 )
 
 ignore node_modules
-
-// These releases also hold googleapis/rpc, which is now a module of its own. Some dependencies ask for them, and in a
-// workspace that would make the import ambiguous.
-exclude (
-	google.golang.org/genproto v0.0.0-20180817151627-c66870c02cf8
-	google.golang.org/genproto v0.0.0-20190819201941-24fa4b261c55
-	google.golang.org/genproto v0.0.0-20200526211855-cb27e3aa2013
-	google.golang.org/genproto v0.0.0-20210917145530-b395a37504d4
-	google.golang.org/genproto v0.0.0-20230110181048-76db0878b65f
-	google.golang.org/genproto v0.0.0-20230410155749-daa745c078e1
-)

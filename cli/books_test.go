@@ -59,6 +59,8 @@ func TestAPayeeKeepsItsBooks(t *testing.T) {
 		t.Errorf("the file has %q", got)
 	}
 
+	u.try("statement %s --as bob --to 2999-01-01", key).exits(2).says("has not come").omits("closing")
+
 	// Only an earlier statement is replaced.
 	u.run("statement %s --as bob --from 2020-01-01 --to %s --csv %s", key, rows[len(rows)-1][9], file)
 	written = []byte(read(t, file))

@@ -22,7 +22,7 @@ func TestCheckRefusesWhatWouldStopAValidatorAtOnce(t *testing.T) {
 
 	// It cannot tell whose key this is, so it does not erase it.
 	must(t, os.Remove(c.path("east3", "bls.key")))
-	must(t, os.Chmod(c.path("east3", "node.key"), 0o640))
+	must(t, os.Chmod(c.path("east3", "node.key"), 0o644))
 	c.try("validator %s", c.path("east3")).exits(1).says("node_key: ")
 	write(t, c.path("east3", "node.key"), "\x00\x00") // It was stopped while it was erasing that.
 	c.run("validator check %s", c.path("east3")).says("has been replaced")

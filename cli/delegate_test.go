@@ -69,7 +69,7 @@ func testPairedDelegates(u user) {
 		return file, draft.Fingerprint
 	}
 	file, _ := prepare("paired-file")
-	u.run("sign %s --as alice/maker", file)
+	u.run("sign %s --as alice/maker", file).lineWith("Yet to sign").says("a second key, with --second, if alice/maker is paired")
 	u.try("submit %s", file).exits(2).says("needs a second key")
 	u.try("sign %s --as alice/maker --second", file).says("nothing to countersign")
 	u.run("sign %s --as alice/checker --second", file)

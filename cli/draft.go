@@ -114,6 +114,7 @@ func (app App) signCommand() *cobra.Command {
 	}
 	asJSON, target := jsonFlag(command), app.signerFlags(command, "the `members` who sign")
 	second := command.Flags().Bool("second", false, "sign beside another key of the same member, as a paired delegate needs")
+	unchecked := command.Flags().Bool("without-documents", false, "do not fetch the draft's documents first")
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
 		var draft *client.Draft
 		err := durable.WhileLocked(ctx, args[0], func() (err error) {
@@ -123,6 +124,11 @@ func (app App) signCommand() *cobra.Command {
 			signers, err := s.signers()
 			if err != nil {
 				return err
+			}
+			if !*unchecked {
+				if err := s.checkDocuments(ctx, draft, signers...); err != nil {
+					return err
+				}
 			}
 			sign := s.Sign
 			if *second {
@@ -137,6 +143,11 @@ func (app App) signCommand() *cobra.Command {
 		})
 		if err != nil {
 			return err
+		}
+		// Only the ledger knows which delegates are paired.
+		delegate := slices.IndexFunc(target.as, func(name string) bool { return config.MemberOf(name) != name })
+		if delegate >= 0 && !*second && !*asJSON {
+			return s.describeDraft(draft, "a second key, with --second, if "+target.as[delegate]+" is paired, and otherwise nobody")
 		}
 		return s.printDraft(draft, *asJSON)
 	})
@@ -167,6 +178,9 @@ func (app App) submitCommand() *cobra.Command {
 			if call.Signers, err = s.signers(); err != nil {
 				return err
 			}
+		}
+		if err := s.checkDocuments(ctx, call.Draft, call.Signers...); err != nil {
+			return err
 		}
 		return delivery.submit(ctx, s, call)
 	})
@@ -223,6 +237,11 @@ func (s *session) printDraft(draft *client.Draft, asJSON bool) error {
 }
 
 func (s *session) showDraft(draft *client.Draft, more ...[2]string) error {
+	return s.describeDraft(draft, "nobody", more...)
+}
+
+// describeDraft is told what to say if every party has signed.
+func (s *session) describeDraft(draft *client.Draft, nobody string, more ...[2]string) error {
 	call := draft.Call()
 	table := newTable(s.out)
 	table.row("Consortium", s.network.Genesis.Name)
@@ -241,7 +260,7 @@ func (s *session) showDraft(draft *client.Draft, more ...[2]string) error {
 	table.row("Valid until", timestamp(call.ExpiresMs))
 	table.row("Deadline", fmt.Sprintf("%v for each attempt", milliseconds(cmp.Or(int64(call.DeadlineMs), limits.DefaultDeadlineMs))))
 	table.row("Parties", strings.Join(call.Signers, ", "))
-	table.row("Yet to sign", cmp.Or(strings.Join(draft.Missing(), ", "), "nobody"))
+	table.row("Yet to sign", cmp.Or(strings.Join(draft.Missing(), ", "), nobody))
 	table.row("Fingerprint", fmt.Sprintf("%x", draft.Digest()))
 	for _, row := range more {
 		table.row(row[0], row[1])

@@ -21,7 +21,7 @@ func (app App) faultCommands() (commands []*cobra.Command) {
 func (app App) faultCommand(name string, kind fault.Kind) *cobra.Command {
 	samples := map[string]string{
 		"ledger": "cash", "peer": "fx", "validator": "3", "how": "forge", "ms": "400", "direction": "in", "between": "ledgers",
-		"layout": "four-sites", "site": "london",
+		"layout": "four-sites", "site": "london", "percent": "10", "links": "cash/0:cash/3,cash/0:fx/2",
 	}
 	fields := slices.Concat(kind.Needs, kind.Allows)
 	use, example, long := name, "devnet "+name, kind.Effect+".\n"

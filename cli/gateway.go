@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log"
+	"log/slog"
 	"net"
 	"os"
 	"os/signal"
@@ -22,6 +22,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/documents"
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/gateway"
@@ -30,10 +32,16 @@ import (
 const (
 	gatewayAddress = "127.0.0.1:7411"
 	// drainTime is how long a gateway that is stopped lets the requests that are under way finish.
-	drainTime = 5 * time.Second
+	drainTime = 25 * time.Second
+	serving   = "serving requests"
 )
 
-type gatewayFlags struct{ listen, tokenFile, certificate, key string }
+type gatewayFlags struct {
+	daemon
+	listen, tokenFile, certificate, key string
+	// These three are for an identity provider.
+	issuer, audience, subjects string
+}
 
 func (app App) gatewayCommand() *cobra.Command {
 	var g gatewayFlags
@@ -43,7 +51,8 @@ func (app App) gatewayCommand() *cobra.Command {
 		Long: `Serve HTTP and JSON for one member, until Ctrl-C. It signs with that member's key, fails over and verifies.
 
 Every request must show a token. There is one for each key in --as: the member's own can do all that the member can, and a
-delegate's only what the ledgers let that delegate. /openapi.json describes the service.`,
+delegate's only what the ledgers let that delegate. With --oidc-issuer, the tokens are instead those of an identity provider,
+and each of its subjects has a delegate's key. /openapi.json describes the service.`,
 		Example: app.examples("gateway --as inst02", "gateway --as inst02/payroll,inst02/reports",
 			"gateway --profile production --listen :7411 --tls-cert gateway.crt --tls-key gateway.key"),
 		Args: cobra.NoArgs,
@@ -53,15 +62,25 @@ delegate's only what the ledgers let that delegate. /openapi.json describes the 
 	flags.StringVar(&g.tokenFile, "token-file", "", "the token's `file`, made if it is missing (default members/NAME.token)")
 	flags.StringVar(&g.certificate, "tls-cert", "", "a certificate `file` in PEM, to serve HTTPS")
 	flags.StringVar(&g.key, "tls-key", "", "that certificate's key `file`")
+	flags.StringVar(&g.issuer, "oidc-issuer", "", "take only the tokens of the OpenID Connect provider at this `URL`")
+	flags.StringVar(&g.audience, "oidc-audience", "", "the `audience` that its tokens must name")
+	flags.StringVar(&g.subjects, "oidc-subjects", "", "a TOML `file` with a line such as 'u123' = 'inst01/alice' for each subject")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	command.MarkFlagsRequiredTogether("oidc-issuer", "oidc-audience", "oidc-subjects")
+	command.MarkFlagsMutuallyExclusive("oidc-issuer", "token-file")
 	target := app.signerFlags(command, "the `member` whose key it holds, or some of its delegates, or both")
 	command.Flags().StringToStringVar(&target.observers, "observer", nil,
 		"read a ledger's history and statements from an observer, given as `LEDGER=NAME`")
 	command.RunE = target.run(g.serve)
+	g.wrap(command, "gateway", serving)
 	return command
 }
 
 func (g *gatewayFlags) serve(ctx context.Context, s *session, _ []string) error {
+	subjects, err := g.readSubjects(s)
+	if err != nil {
+		return err
+	}
 	signers, err := s.signers()
 	if err != nil {
 		return err
@@ -74,16 +93,25 @@ func (g *gatewayFlags) serve(ctx context.Context, s *session, _ []string) error 
 		return err
 	}
 	defer listener.Close()
-	tokens, files, err := g.loadTokens(s, signers)
+	store := func() (*documents.Store, error) { return s.documentsOf(signers[0].Name) }
+	service := gateway.Config{Client: s.Client, Documents: store}
+	files := []string{"from " + g.issuer}
+	if subjects == nil {
+		service.Tokens, files, err = g.loadTokens(s, signers)
+	} else {
+		service.Provider, err = g.provider(ctx, subjects, signers)
+	}
 	if err != nil {
 		return err
 	}
-	server := gateway.NewServer(gateway.Config{Client: s.Client, Tokens: tokens}, log.New(s.notes, "", log.LstdFlags))
+	server := gateway.NewServer(service, slog.NewLogLogger(g.log.Handler(), slog.LevelWarn))
+	server.Handler = gateway.Measure(server.Handler, g.Metrics())
 	fmt.Fprintf(s.out, "Gateway %s://%s\nToken   %s\nIt signs as %s. Ctrl-C stops it.\n",
 		scheme, listener.Addr(), strings.Join(files, "\nToken   "), strings.Join(s.signerNames(), ", "))
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	defer s.keepUp(ctx)()
+	g.Tried(serving, nil)
 	select {
 	case err := <-failed:
 		return err
@@ -141,7 +169,7 @@ var tokenPattern = regexp.MustCompile(`^[!-~]{16,}$`)
 
 // loadToken makes a token the first time, so that programs keep working when the gateway restarts.
 func loadToken(path string) (string, error) {
-	info, err := os.Stat(path)
+	_, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if target, err := os.Readlink(path); err == nil {
 			return "", fmt.Errorf("%s is a link to %s, which leads to no file; put the token there, or delete the link", path, target)
@@ -149,13 +177,9 @@ func loadToken(path string) (string, error) {
 		if err := makeToken(path); err != nil {
 			return "", fmt.Errorf("%w; name another file with --token-file", err)
 		}
-		info, err = os.Stat(path)
 	}
-	if err != nil {
+	if err := identity.CheckPrivate(path); err != nil {
 		return "", err
-	}
-	if info.Mode().Perm()&0o077 != 0 {
-		return "", fmt.Errorf("%s is open to other users; run: chmod go= %[1]s", path)
 	}
 	text, err := config.ReadText(path)
 	token := strings.TrimSpace(string(text))

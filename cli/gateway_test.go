@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -151,6 +152,7 @@ func testGateway(u user) {
 	before := bob.get("/v1/values?key=west/wallet/of/bob&key=east/wallet/of/bob", 200)["values"].([]any)[0]
 	unchanged := auditor.get("/v1/changes?ledger=west&from=now", 200)["cursor"]
 	testGatewayCalls(alice)
+	testGatewayTellsTheAllowance(alice)
 	testGatewayDrafts(alice, bob)
 	testGatewayEvents(alice)
 	testAQuietStreamMovesOn(bob)
@@ -172,6 +174,7 @@ func testGateway(u user) {
 	bob.want(bob.get("/v1/timers?prefix=east", 200)["timers"], "[]")
 
 	testDelegates(u, alice)
+	testDocuments(u, alice, bob)
 	described := slices.Sorted(maps.Keys(alice.description["paths"].(object)))
 	alice.want(slices.Sorted(maps.Keys(alice.used)), fmt.Sprint(described))
 	testGatewayGuards(u)
@@ -201,6 +204,28 @@ func testGatewayCalls(c caller) {
 	c.want(at(c.post("/v1/verify", receipt, 200)["entries"].([]any)[0], "call", "id"), "g+1")
 	c.post("/v1/verify", strings.Replace(receipt, "{", "{"+strings.Repeat(" ", 2<<20), 1), 200) // Handovers can make it so long.
 	c.post("/v1/verify", strings.Replace(receipt, `"east"`, `"west"`, 1), 400)
+}
+
+// lastHeader keeps the header of the last answer.
+type lastHeader struct{ http.Header }
+
+func (h *lastHeader) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err == nil {
+		h.Header = response.Header
+	}
+	return response, err
+}
+
+func testGatewayTellsTheAllowance(c caller) {
+	var last lastHeader
+	c.client = &http.Client{Transport: &last}
+	c.post("/v1/calls", payment7("g+1", ""), 200)
+	if allowance, err := strconv.Atoi(last.Get("Calltree-Allowance")); err != nil || allowance < 100 {
+		c.Errorf("an idle root allows %q calls", last.Get("Calltree-Allowance"))
+	}
+	c.post("/v1/calls", `{"id":"nowhere","method":"north/wallet.pay"}`, 400)
+	c.want(last.Values("Calltree-Allowance"), "[]")
 }
 
 func testGatewayDrafts(alice, bob caller) {
@@ -325,7 +350,7 @@ func testGatewayGuards(u user) {
 	u.try("gateway --as alice,bob").exits(2).says("one member")
 	token := write(u.T, filepath.Join(u.TempDir(), "token"), "short\n")
 	u.try("gateway --as alice --listen 127.0.0.1:0 --token-file %s", token).exits(1).says("at least 16")
-	for _, mode := range []os.FileMode{0o604, 0o640} {
+	for _, mode := range []os.FileMode{0o604, 0o602} {
 		must(u.T, os.Chmod(token, mode))
 		u.try("gateway --as alice --listen 127.0.0.1:0 --token-file %s", token).exits(1).says("open to other users")
 	}

@@ -157,14 +157,18 @@ func TestEachOperatorCanCheckTheGenesis(t *testing.T) {
 		t.Error("the same plan gave another genesis")
 	}
 
+	c.run("approver init %s", c.path("approver"))
+	c.run("approver attach %s %s", c.path("approver/approver.json"), c.path("east5"))
+	c.try("validator check %s", c.path("east5")).exits(1).says("does not have the approver")
+
 	c.pass("east1/node.key", "east3/node.key")
 	c.try("validator check %s", c.path("east3")).exits(1).says("does not match")
 	write(t, c.path("east2/first.jsonl"), firstState("east")+`{"key":"east/wallet/of/me","value":9}`)
 	c.try("validator check %s", c.path("east2")).exits(1).says("state: ")
 	c.try("validator %s", c.path("east2")).exits(1).says("is not the first state")
-	must(t, os.Chmod(c.path("east4/node.key"), 0o640))
+	must(t, os.Chmod(c.path("east4/node.key"), 0o644))
 	c.try("validator %s", c.path("east4")).exits(1).says("node_key: ")
-	must(t, os.Chmod(c.path("east6/node.key"), 0o640))
+	must(t, os.Chmod(c.path("east6/node.key"), 0o644))
 	c.try("validator check %s", c.path("east6")).exits(1).says("open to other users") // It holds a reference.
 	c.pass("auditor/members/auditor.key", "alice/members/alice.key")
 	c.alice.try("genesis check").exits(1).says("gives alice another key")

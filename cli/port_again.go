@@ -39,7 +39,11 @@ func enterForgotten(repair *wire.PortRepair, ledger, path string) (left int, _ e
 	}
 	room := limits.SourceBytes - repair.SizeVT()
 	for i, f := range findings {
-		order := &wire.NamedOrder{Id: f.ID[:], Root: f.Root, Signers: f.Signers, Call: f.Deal}
+		terms, err := hex.DecodeString(f.TermsHex)
+		if err != nil {
+			return 0, fmt.Errorf("%s: the terms of %v are not hexadecimal", path, f.ID)
+		}
+		order := &wire.NamedOrder{Id: f.ID[:], Root: f.Root, Signers: f.Signers, Call: f.Deal, Terms: terms}
 		room -= framing + order.SizeVT()
 		if room < 0 {
 			return len(findings) - i, nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/port/connector"
 	"harbourline.example/calltree/wire"
@@ -92,6 +93,9 @@ func (s *session) printAudit(name string, audit *connector.Audit) {
 		fmt.Fprintf(s.out, "If that cannot be put right, `propose port-repair --lost=%d:%d` accepts the difference that has no ids.\n",
 			rest.Count, rest.Sum)
 	}
+	if status.UnnamedMs > 0 {
+		fmt.Fprintf(s.out, "The port %s.\n", watch.WhyUnnamed)
+	}
 	if len(status.Revoked) > 0 {
 		fmt.Fprintf(s.out, "The port is suspended until `propose port` states its terms again, since a lost block had revoked %q.\n",
 			status.Revoked)
@@ -122,6 +126,7 @@ type auditView struct {
 	Port       string        `json:"port"`
 	Reconciles bool          `json:"reconciles"`
 	Stopped    bool          `json:"stopped"`
+	Unnamed    bool          `json:"unnamed,omitzero"`
 	Booked     uint64        `json:"booked"`
 	Confirmed  uint64        `json:"confirmed"`
 	Lost       string        `json:"lost,omitzero"`
@@ -144,7 +149,7 @@ type findingView struct {
 	Deal      string   `json:"deal,omitzero"`
 	Signers   []string `json:"signers,omitzero"`
 	Parties   []string `json:"parties,omitzero"`
-	// Terms that are not JSON are in TermsHex. So are those of a lost order, since printing JSON may change its bytes.
+	// Terms that are not JSON are in TermsHex. So are those of a lost or forgotten order, since printing JSON may change its bytes.
 	Terms    json.RawMessage `json:"terms,omitzero"`
 	TermsHex string          `json:"terms_hex,omitzero"`
 }
@@ -153,14 +158,17 @@ func viewAudit(name string, audit *connector.Audit) auditView {
 	view := auditView{
 		Port: name, Reconciles: len(audit.Findings) == 0, Stopped: audit.Status.Stop != wire.PortStop_PORT_STOP_UNSPECIFIED,
 		Booked: audit.Booked.Count, Confirmed: audit.Confirmed.Count, Lost: lostBy(audit), Held: audit.Held,
-		Findings: []findingView{}, Notes: audit.Notes, Revoked: audit.Status.Revoked,
+		Findings: []findingView{}, Notes: audit.Notes, Revoked: audit.Status.Revoked, Unnamed: audit.Status.UnnamedMs > 0,
 	}
 	for _, finding := range audit.Findings {
 		shown := findingView{Kind: finding.Kind, Text: finding.Text, HoldLost: finding.HoldLost}
 		if hold := finding.Hold; hold != nil {
 			shown.ID, shown.State, shown.Terms = hold.ID, hold.State.String(), hold.Terms
 			if !json.Valid(hold.Terms) {
-				shown.Terms, shown.TermsHex = nil, hex.EncodeToString(hold.Terms)
+				shown.Terms = nil
+			}
+			if shown.Terms == nil || isForgotten(finding) {
+				shown.TermsHex = hex.EncodeToString(hold.Terms)
 			}
 		}
 		if booked := finding.Booked; booked != nil {

@@ -90,9 +90,10 @@ func (app App) proposePort() *cobra.Command {
 // portRepair is the flags of propose port-repair.
 type portRepair struct {
 	confirms, cancels, writeOff []string
+	paid                        []string
 	instruction                 []byte
 	lost, again, forgotten      string
-	resume                      bool
+	resume, allNamed            bool
 }
 
 func (app App) proposePortRepair() *cobra.Command {
@@ -135,6 +136,8 @@ func (app App) proposePortRepair() *cobra.Command {
 	flags.StringSliceVar(&r.writeOff, "write-off", nil, "the `ids` of splits, endings or lost orders that will never be carried out")
 	flags.StringVar(&r.again, "again", "", "carry out again the lost orders in this `file`, which port audit --json has printed")
 	flags.StringVar(&r.forgotten, "forgotten", "", "enter the orders in such a `file` that a cut has lost, and split their deals")
+	flags.StringArrayVar(&r.paid, "paid", nil, "split a lost `deal` that was paid outside, given as ROOT/SUBMITTER/ID")
+	flags.BoolVar(&r.allNamed, "all-named", false, "say that every such deal is named, so the port takes other ids again")
 	flags.BytesHexVar(&r.instruction, "instruct", nil, "an instruction to the outside end of the port, in `hexadecimal`")
 	flags.StringVar(&r.lost, "lost", "", "accept that the outside system has lost the confirms with this `COUNT:SUM`, in decimal")
 	flags.BoolVar(&r.resume, "resume", false, "let a stopped port take deals again without an audit")
@@ -155,8 +158,24 @@ func parseHold(text string) (port.ID, []byte, error) {
 	return id, terms, nil
 }
 
+// parseDeal reads ROOT/SUBMITTER/ID, and the co-signers after the submitter if there are any.
+func parseDeal(text string) (*wire.NamedOrder, error) {
+	parts := strings.SplitN(text, "/", 3)
+	if len(parts) < 3 || !request.ValidName(parts[0]) || !request.ValidID(parts[2]) {
+		return nil, fmt.Errorf("--paid is %.200q, and not a deal as ROOT/SUBMITTER/ID or ROOT/SUBMITTER+COSIGNER/ID", text)
+	}
+	return &wire.NamedOrder{Root: parts[0], Signers: strings.Split(parts[1], "+"), Call: parts[2]}, nil
+}
+
 func (r portRepair) message(name string) (*wire.PortRepair, error) {
-	repair := &wire.PortRepair{Port: name, Resume: r.resume}
+	repair := &wire.PortRepair{Port: name, Resume: r.resume, AllNamed: r.allNamed}
+	for _, text := range r.paid {
+		deal, err := parseDeal(text)
+		if err != nil {
+			return nil, err
+		}
+		repair.Paid = append(repair.Paid, deal)
+	}
 	for i, text := range slices.Concat(r.confirms, r.cancels) {
 		id, terms, err := parseHold(text)
 		if err != nil {
@@ -225,6 +244,16 @@ func describeDealOf(order *wire.NamedOrder) string {
 	return deal
 }
 
+func describeTermsOf(t table, order *wire.NamedOrder) {
+	if len(order.Terms) == 0 {
+		return
+	}
+	t.row("    with the terms", hex.EncodeToString(order.Terms))
+	for _, reading := range readTerms(&wire.PortOrder{Terms: order.Terms}) {
+		t.row("    which read", reading)
+	}
+}
+
 func describePortRepair(t table, repair *wire.PortRepair) {
 	t.row("Change", "repair port "+repair.Port)
 	for _, order := range repair.Orders {
@@ -243,17 +272,29 @@ func describePortRepair(t table, repair *wire.PortRepair) {
 	}
 	for _, order := range repair.Deals {
 		t.row("  deal of", fmt.Sprintf("%x is %s", order.Id, describeDealOf(order)))
+		describeTermsOf(t, order)
 	}
 	for _, order := range repair.Forgotten {
-		deal := "no deal is named, so nothing keeps that from being paid again"
+		deal := "no deal is named, so the port will take none that could be that one"
 		if order.Root != "" {
 			deal = describeDealOf(order) + " is split, and never runs again"
 		}
 		t.row("  ENTER AS BOOKED", fmt.Sprintf("%x; %s", order.Id, deal))
+		describeTermsOf(t, order)
 	}
 	if lost := repair.Lost; lost != nil {
 		t.row("  ACCEPT THE LOSS", fmt.Sprintf("of %d booked confirms with the sum %d; no deal that may be among them "+
 			"is called booked any more", int64(lost.Count), lost.Sum))
+	}
+	for _, deal := range repair.Paid {
+		t.row("  PAID", describeDealOf(deal)+" is split, and never runs again")
+		if len(deal.Id) > 0 {
+			t.row("    as the order", hex.EncodeToString(deal.Id))
+		}
+		describeTermsOf(t, deal)
+	}
+	if repair.AllNamed {
+		t.row("  ALL NAMED", "a lost deal that the outside system has paid, and that no repair has named, CAN THEN BE PAID AGAIN")
 	}
 	if repair.Resume {
 		t.row("  RESUME", "it takes deals again, whether or not its books reconcile")

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 
@@ -27,9 +28,10 @@ func (app App) proposeRotation() *cobra.Command {
 			if err := now.checkWaiting(uint32(seat)); err != nil {
 				return err
 			}
-			proposal.Change = &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}}
+			rotation := &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}
+			proposal.Change = &wire.Proposal_Rotation{Rotation: rotation}
 			now.addSite(proposal, newcomer.Name, site)
-			return certify.NewVerifier().Validator(newcomer)
+			return cmp.Or(certify.NewVerifier().Validator(newcomer), now.checkNewcomer(rotation))
 		})
 }
 

@@ -36,7 +36,7 @@ func describeEntry(v view.Entry) string {
 	}
 	c, signers := v.Call, strings.Join(v.Call.Signers, ", ")
 	for _, actor := range c.Actors {
-		signers += " [by " + actor.Member + "/" + actor.Name + "]"
+		signers += " [by " + actor.String() + "]"
 	}
 	if c.Timer != nil {
 		signers += " [timer " + c.Timer.Name + "]"
@@ -94,7 +94,7 @@ counts while the ledger is down. A file given with --trust knows only its own cu
 checkpoint of a folder that has accepted it.
 
 With a network folder, the ledger is also shown the receipts' certificates. One whose machines have been put back to before
-such a block then stops, and the exit code is not 0.`,
+such a block then stops, and the exit code is not 0. It is 1 if the validators have pruned that block, and so cannot tell.`,
 		Example: app.examples(
 			"verify sale-17.json", "verify history.jsonl --any-outcome --trust genesis.pb",
 			"verify sale.receipt --draft sale.call",

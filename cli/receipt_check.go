@@ -57,7 +57,7 @@ func (c *checker) verifyFile(ctx context.Context, path string, show func(view.En
 			return err
 		}
 		c.passed++
-		c.noteBlock(statement.Header(), evidence.Certificate)
+		c.noteBlock(statement.Header(), evidence)
 		views := view.OfStatement(statement)
 		if len(views) == 0 {
 			return errors.New("the receipt is genuine, but is of no outcome or event")

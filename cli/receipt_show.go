@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/wire"
 )
 
@@ -28,21 +31,27 @@ func (r *lastOfRuns) add(header *wire.Header, certificate *wire.Certificate) {
 	}
 }
 
-func (c *checker) noteBlock(header *wire.Header, certificate *wire.Certificate) {
-	if c.answered[header.Ledger] {
-		c.blocks[header.Ledger] = cmp.Or(c.blocks[header.Ledger], new(lastOfRuns))
-		c.blocks[header.Ledger].add(header, certificate)
+func (c *checker) noteBlock(header *wire.Header, evidence *wire.Receipt) {
+	if !c.answered[header.Ledger] {
+		return
+	}
+	c.blocks[header.Ledger] = cmp.Or(c.blocks[header.Ledger], new(lastOfRuns))
+	if !view.IsAnchored(c.client.Trust(), header, evidence) {
+		c.blocks[header.Ledger].add(header, evidence.Certificate)
 	}
 }
 
-// showBlocks fails if a ledger has lost the block of any receipt that has passed, and has had no cut for that.
+// showBlocks fails if a ledger has lost the block of any receipt that has passed, and has had no cut for that, or if it cannot
+// tell.
 func (c *checker) showBlocks(ctx context.Context) (err error) {
 	for ledger, runs := range c.blocks {
-		compared, failure := c.client.Compare(ctx, ledger, runs.certificates)
-		if err = errors.Join(err, failure); failure == nil && !compared {
-			fmt.Fprintf(c.notes, "The validators of %s no longer have some of these blocks on their disks, so they cannot show whether "+
-				"the ledger has lost those by being restored from old images.\n", ledger)
+		failure := c.client.Show(ctx, ledger, runs.certificates)
+		if pruned, ok := errors.AsType[*client.Error](failure); ok && pruned.Code == client.CodePruned {
+			// The exit code of a rejection would say that the call has not committed.
+			failure = fmt.Errorf("%s.\nTo check only the receipts' signatures, give --trust the folder's %s",
+				pruned.Reason, config.CheckpointFile)
 		}
+		err = errors.Join(err, failure)
 	}
 	return err
 }

@@ -116,5 +116,8 @@ func printSites(out io.Writer, ledger *wire.LedgerGenesis) {
 		for _, warning := range layout.Warnings() {
 			fmt.Fprintf(out, "  Warning: %s.\n", warning)
 		}
+		if len(layout.Named()) > 1 {
+			fmt.Fprintf(out, "  %s.\n", sites.NearAdvice(ledger.Validators))
+		}
 	}
 }

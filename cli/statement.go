@@ -50,6 +50,9 @@ nothing and repeats nothing.`,
 		if period.To, err = client.ParseBound(to); err != nil {
 			return usageError("--to: %w", err)
 		}
+		if period.To.Time.After(time.Now()) {
+			return usageError("--to: %s has not come, so a statement cannot close there yet. Leave it out to close now", to)
+		}
 		if _, err := time.Parse(time.DateOnly, from); err == nil && from == to {
 			fmt.Fprintf(s.notes, "This period is empty, since a date means its first moment. For that day, give --to the next.\n")
 		}

@@ -6,6 +6,8 @@ import (
 
 	"harbourline.example/calltree/client/internal/courier"
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
 )
 
 // A call that has been sent must be followed to its outcome, however long that takes. So a client sends no more than the ledger
@@ -34,15 +36,94 @@ type callLane = lane[*flight, *flight]
 
 // admit begins a flight's next attempt, or holds it back.
 func (c *calls) admit(now time.Time, f *flight) {
-	switch {
-	case f.lane.isClear(now) && c.reaches(f.lane):
+	f.since = now
+	f.lane.kept++
+	if f.lane.isClear(now) && c.reaches(f.lane) {
 		c.begin(f)
-	case !f.patientAt(now):
-		f.giveUp(now, c.route.unsent(f.lane.delay()))
-	default:
-		f.lane.foresee(now, f)
-		f.enter(held)
+		return
 	}
+	if w := f.waiters[0]; w.once && f.outcome == nil && f.lane.allowance > 0 && !c.away() {
+		w.retryUntil = now.Add(f.lane.queueFor(now))
+		f.due = w.retryUntil
+	}
+	if !f.patientAt(now) {
+		f.giveUp(now, c.route.unsent(f.lane.delay()))
+		return
+	}
+	if !f.waiters[0].once {
+		f.lane.foresee(now, f)
+	}
+	f.enter(held)
+}
+
+// lapses reports whether the first of a lane's held flights is to wait no longer.
+func (c *calls) lapses(now time.Time, f *flight) bool {
+	return !f.patientAt(now) || f.waiters[0].once && !c.away() && f.lane.swamped(now)
+}
+
+// lapse refuses such a flight.
+func (c *calls) lapse(now time.Time, f *flight) {
+	l, lapsed := f.lane, []*flight{f}
+	if once := func(f *flight) bool { return f.waiters[0].once }; once(f) && !c.away() {
+		lapsed = l.shed(now, f, once)
+	}
+	delay := l.delay()
+	for _, f := range lapsed {
+		f.giveUp(now, c.route.unsent(delay))
+	}
+}
+
+// Allowance returns how many undecided calls of a submitter a ledger last allowed this client, or zero if it has not said. The
+// client keeps further ones back by itself. A program can use this to leave its work where it is.
+func (c *Client) Allowance(ledger, submitter string) int {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if r := c.routes[ledger]; r != nil {
+		if allowance, told := r.allowances.Load(submitter); told {
+			return allowance.(int)
+		}
+	}
+	return 0
+}
+
+// allowed takes the allowances in an update. With none, the validator is of a release that states none.
+func (c *calls) allowed(allowances []*wire.Allowance) {
+	if len(allowances) == 0 {
+		for _, l := range c.lanes {
+			l.allowance = 0
+		}
+		c.route.allowances.Clear()
+	}
+	for _, allowance := range allowances {
+		if l := c.lanes[allowance.Submitter]; l != nil {
+			l.allow(int(min(allowance.Calls, windowMax)))
+			c.route.allowances.Store(allowance.Submitter, l.allowance)
+		}
+	}
+}
+
+// report tells the validator whose calls wait. A lane is starved if they are late for a tiny allowance, or if some have waited
+// for long on end.
+func (c *calls) report(now time.Time) {
+	if now.Sub(c.reportedAt) < limits.Heartbeat {
+		return
+	}
+	c.reportedAt = now
+	var backlogs []*wire.Backlog
+	starved := false
+	for submitter, l := range c.lanes {
+		waited, kept := l.waited(now), l.kept
+		l.kept = 0
+		if waited == 0 || l.allowance == 0 || c.away() {
+			l.clearAt = now
+			continue
+		}
+		backlogs = append(backlogs, &wire.Backlog{
+			Submitter: submitter, WaitedMs: uint32(min(waited, time.Hour).Milliseconds()), Kept: int32(kept),
+		})
+		starved = starved || waited >= limits.QueueFor && l.allowance <= 4*leastCalls || now.Sub(l.clearAt) > 2*DefaultPatience
+	}
+	c.route.courier.Report(now, backlogs, starved)
 }
 
 func (c *calls) away() bool { return c.absence.absent || c.quiet >= courier.AwayAfter }
@@ -89,11 +170,12 @@ func (f *flight) Bounced(now, again time.Time) (parked bool) {
 
 // release gives up on the held flights that are out of patience, and sends others while there is room.
 func (c *calls) release(now time.Time, l *callLane) {
-	for f, ok := l.held.Min(); ok && !f.patientAt(now); f, ok = l.held.Min() {
-		f.giveUp(now, c.route.unsent(l.delay()))
+	for f, ok := l.held.Min(); ok && c.lapses(now, f); f, ok = l.held.Min() {
+		c.lapse(now, f)
 	}
 	for f, ok := l.parked.Min(); ok && l.hasRoom(now); f, ok = l.parked.Min() {
 		l.unpark(f)
+		f.sentAt = now
 		c.route.courier.Resume(now, f.errand)
 	}
 	for f, ok := l.next(now); ok && l.hasRoom(now) && c.reaches(l); f, ok = l.next(now) {

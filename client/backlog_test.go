@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
 )
 
 // narrowLane is a full lane that has lately had ten answers a second.
@@ -32,7 +35,7 @@ func (n *narrowLane) submit(t *testing.T, count int, patience time.Duration) {
 		}
 		f := &flight{draft: draft}
 		saved := func(*Outcome, error) { n.refused = append(n.refused, f.number) }
-		f.waiters = []*waiter{{Callbacks: Callbacks{Saved: saved}, retryUntil: n.now.Add(patience)}}
+		f.waiters = []*waiter{{Callbacks: Callbacks{Saved: saved}, retryUntil: n.now.Add(patience), once: patience < 0}}
 		n.add(n.now, f)
 	}
 }
@@ -50,10 +53,75 @@ func (n *narrowLane) widen(after time.Duration, by float64) (begun []uint64) {
 func TestABacklogIsSentOldestFirstUnlessItCannotAllBeSentInTime(t *testing.T) {
 	for count, want := range map[int][]uint64{90: {1, 2, 3}, 200: {200, 199, 198}} {
 		n := newNarrowLane()
-		n.submit(t, count, 10*time.Second)
+		n.submit(t, count/2, 10*time.Second)
+		n.now = n.now.Add(limits.QueueFor)
+		n.submit(t, count/2, 10*time.Second)
 		if begun := n.widen(time.Second, 3); !slices.Equal(begun, want) || len(n.refused) > 0 {
 			t.Errorf("of %d calls, %v were begun and %v refused", count, begun, n.refused)
 		}
+	}
+}
+
+func TestABacklogIsSentOldestFirstWhileThatCanStillBeOnTime(t *testing.T) {
+	n := newNarrowLane()
+	n.submit(t, 1000, 10*time.Second) // The lane's rate says little at the start of a jump.
+	if begun := n.widen(time.Second, 3); !slices.Equal(begun, []uint64{1, 2, 3}) {
+		t.Errorf("calls %v were begun", begun)
+	}
+}
+
+func TestCallsWithNoPatienceQueueUntilTheOldestIsLateAndThenOnlyBriefly(t *testing.T) {
+	n := newNarrowLane()
+	n.lane.allow(leastCalls)
+	after := func(wait time.Duration) int {
+		n.now = n.now.Add(wait)
+		n.sweep(n.now)
+		return len(n.refused)
+	}
+	n.submit(t, 1, OneAttempt)
+	early := after(limits.QueueFor - time.Second)
+	n.submit(t, 2, OneAttempt)
+	n.submit(t, 1, time.Hour)
+	late := after(time.Second + 1)
+	n.submit(t, 1, OneAttempt)
+	if brief := after(shortQueue + 1); early != 0 || late != 3 || brief != 4 {
+		t.Errorf("%d were refused while the oldest could be on time, %d once it could not, and %d soon after", early, late, brief)
+	}
+}
+
+func TestOnceNoCallCanBeOnTimeTheOldestGoFirstAgain(t *testing.T) {
+	n := newNarrowLane()
+	n.submit(t, 100, 10*time.Second)
+	n.now = n.now.Add(limits.QueueFor)
+	n.submit(t, 100, 10*time.Second)
+	if begun := n.widen(limits.QueueFor, 3); !slices.Equal(begun, []uint64{1, 2, 3}) {
+		t.Errorf("calls %v were begun", begun)
+	}
+}
+
+func TestCallsWithNoPatienceAreRefusedEarlyIfTheirQueueIsFarTooLong(t *testing.T) {
+	for count, want := range map[int]int{70: 0, 100: 100} {
+		n := newNarrowLane()
+		n.lane.allow(leastCalls)
+		n.submit(t, count, OneAttempt)
+		n.widen(time.Second, 0)
+		early := len(n.refused)
+		if n.widen(limits.QueueFor/2, 0); early > 0 || len(n.refused) != want {
+			t.Errorf("of %d calls, %d were refused after a second, and %d after two", count, early, len(n.refused))
+		}
+	}
+}
+
+func TestALaneKeepsToItsAllowanceUntilAValidatorAnswersWithoutOne(t *testing.T) {
+	n := newNarrowLane()
+	n.lane.size = windowMax
+	n.allowed([]*wire.Allowance{{Submitter: "alice", Calls: 30}, {Submitter: "bob", Calls: 1}})
+	if n.submit(t, 100, time.Hour); len(n.toSign) != 30 || n.lane.kept != 70 {
+		t.Fatalf("%d calls were begun, and %d counted as kept", len(n.toSign), n.lane.kept)
+	}
+	n.allowed(nil)
+	if begun := n.widen(0, 0); len(begun) != 100 {
+		t.Errorf("%d calls were begun", len(begun))
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 const (
 	// DefaultPatience is how long refusals are retried, and how long GoRead waits.
 	DefaultPatience = 10 * time.Second
-	// OneAttempt is the patience that retries nothing.
+	// OneAttempt is the patience that retries nothing. The call waits for room only while it can still be applied within 5 s.
 	OneAttempt time.Duration = -1
 	// DefaultLifetime is how long a call is valid beyond its patience. It lets a call outlast an outage of its ledger.
 	DefaultLifetime = 30 * time.Minute
@@ -73,6 +73,8 @@ type waiter struct {
 	Callbacks
 	call       *wire.Call
 	retryUntil time.Time
+	// once is set if it has no patience, but may wait for the turn of its one attempt.
+	once bool
 }
 
 func (c Callbacks) saved(outcome *Outcome, err error) {
@@ -104,7 +106,7 @@ func (c *Client) launch(call Call, callbacks Callbacks) *waiter {
 		callbacks.saved(nil, failure)
 		return nil
 	}
-	w := &waiter{callbacks, f.draft.call, time.Now().Add(cmp.Or(call.Patience, DefaultPatience))}
+	w := &waiter{callbacks, f.draft.call, time.Now().Add(cmp.Or(call.Patience, DefaultPatience)), call.Patience < 0}
 	if slices.Contains(f.keys, nil) && !f.draft.call.DryRun {
 		w.Callbacks = c.orStatus(callbacks, f.draft, call.Signers)
 	}
@@ -285,7 +287,8 @@ func (c *Client) Do(ctx context.Context, call Call) (*Outcome, error) {
 	p := c.Submit(call)
 	outcome, err := p.Applied(ctx)
 	if w := p.waiter; w != nil && ctx.Err() != nil {
-		_ = c.post(p.saved.ledger, func(_ *route, now time.Time) { w.retryUntil = now }) // A closed client retries nothing.
+		// A closed client retries nothing.
+		_ = c.post(p.saved.ledger, func(_ *route, now time.Time) { w.retryUntil, w.once = now, false })
 	}
 	return outcome, err
 }

@@ -41,6 +41,8 @@ type calls struct {
 	// quiet is how long the ledger has given no sign of life. lookedAt is when that last had the flights looked at.
 	quiet    time.Duration
 	lookedAt time.Time
+	// reportedAt is when the validator was last told of the lanes' backlogs.
+	reportedAt time.Time
 	// While it is returning, only allowance more attempts may begin before the next sweep.
 	returning bool
 	allowance int
@@ -86,7 +88,7 @@ func (c *calls) add(now time.Time, f *flight) {
 		c.absence.end(now) // Its silence has meant nothing so far.
 	}
 	c.begun++
-	f.calls, f.lane, f.ticket, c.flights[key] = c, c.lanes[key.submitter], ticket{f.waiters[0].retryUntil, c.begun}, f
+	f.calls, f.lane, f.ticket, c.flights[key] = c, c.lanes[key.submitter], ticket{due: f.waiters[0].retryUntil, number: c.begun}, f
 	c.admit(now, f)
 }
 
@@ -123,7 +125,11 @@ func (c *calls) succeed(f *flight, outcome *Outcome, err error) {
 
 func (c *calls) begin(f *flight) {
 	f.enter(signing)
+	if w := f.waiters[0]; w.once { // It has had its turn, and gets no second.
+		w.retryUntil = time.Time{}
+	}
 	c.allowance--
+	f.lane.kept--
 	c.toSign = append(c.toSign, f)
 }
 
@@ -173,7 +179,7 @@ func (c *calls) decided(now time.Time, statement receipt.Statement) {
 		f = c.flights[flightKey{outcome.Signers[0], outcome.Id, string(outcome.Intent)}]
 	}
 	if f != nil {
-		decided := &Outcome{Outcome: outcome, Statement: statement, openingKey: f.draft.openingKey}
+		decided := &Outcome{Outcome: outcome, Statement: statement, SentAt: f.sentAt, openingKey: f.draft.openingKey}
 		if outcome.Repeated {
 			c.heard.complete(decided)
 		}

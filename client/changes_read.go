@@ -54,7 +54,7 @@ func (r *changeReader) begin(ctx context.Context) error {
 	}
 	r.pilot = &history{client: r.client, signer: r.signer, ledger: r.ledger}
 	r.pilot.Range = Range{Follow: r.Follow, ObserverAlone: r.ObserverAlone}
-	r.pilot.locator = sources{client: r.client, signer: r.signer, ledger: r.ledger}
+	r.pilot.locator = sources{client: r.client, signer: r.signer, ledger: r.ledger, located: &r.pilot.vouched}
 	if _, err := r.pilot.present(ctx); err != nil {
 		return err
 	}
@@ -210,7 +210,11 @@ func (r *changeReader) nextPage(ctx context.Context) (*vouchedPage, error) {
 
 // judge says why no page has come.
 func (r *changeReader) judge(ctx context.Context, t tally, set *wire.ValidatorSet) error {
-	switch witnesses, quorum := set.Witnesses(), set.Quorum(); {
+	witnesses, quorum := set.Witnesses(), set.Quorum()
+	if t.unlike >= witnesses || t.behind >= quorum {
+		r.pilot.showRead(ctx)
+	}
+	switch {
 	case len(t.denied) >= witnesses && !r.client.now.stale(r.signedAt):
 		return t.denied[0]
 	case len(t.denied) >= witnesses:

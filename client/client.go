@@ -85,7 +85,7 @@ func (c *Client) Close() {
 
 var errClosed = errors.New("the client is closed")
 
-// route is everything that is under way on one ledger. Only its loop touches it.
+// route is everything that is under way on one ledger. Only its loop touches it, unless a field says otherwise.
 type route struct {
 	ledger     string
 	consortium []byte
@@ -99,6 +99,8 @@ type route struct {
 	trust      *receipt.Trust
 	// cuts is the latest accepted cut that it has allowed for.
 	cuts uint32
+	// allowances has the last of each submitter, for any goroutine.
+	allowances sync.Map
 }
 
 // post runs a task on a ledger's loop.
@@ -146,7 +148,7 @@ func (c *Client) startRoute(ledger string) *route {
 	}
 	r.courier = courier.New(c.ctx, courier.Config{
 		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Recalled: c.config.Seen[ledger],
-		Loop: r.loop, Deliver: r.deliver, Applied: r.acknowledged,
+		Loop: r.loop, Deliver: r.deliver, Applied: r.acknowledged, Allowed: r.calls.allowed,
 	})
 	c.loops.Go(func() {
 		r.loop.Run(c.ctx, r.endPass)
@@ -177,6 +179,7 @@ func (r *route) endPass(now time.Time) {
 		r.sweepAt = now.Add(courier.Tick)
 		r.calls.followAbsence(now, max(r.courier.Quiet(), r.calls.absence.lasted(now)))
 		r.calls.sweep(now)
+		r.calls.report(now)
 		r.queries.sweep(now)
 		r.courier.Sweep(now)
 	}

@@ -47,10 +47,10 @@ func Lost(unapplied error) bool {
 func (c *Client) LookForCut(ctx context.Context, ledger string) (answered bool) {
 	scout := c.Trust().Clone()
 	for set := scout.Validators(ledger); set != nil; set = scout.Validators(ledger) {
-		var conns []*dial.Conn
+		var conns []*dial.Line
 		validators := c.connect(ledger, set)
 		for _, validator := range validators {
-			conns = append(conns, validator.conn)
+			conns = append(conns, validator.conn.Line)
 		}
 		lookUp(ctx, validators)
 		// Anybody may show a cut, but only the holders of the seats can say that there is none.

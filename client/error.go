@@ -44,7 +44,7 @@ const (
 	CodeTooOld = "too_old"
 	// CodeIDReused means that the submitter has used the id for another call. See Outcome.Standing for what became of that.
 	CodeIDReused = request.IDReused
-	// CodeSplit is the code of every ErrSplit. The outcome's DroppedBy names the ledgers that lack the commit, if its root knows.
+	// CodeSplit is the code of every ErrSplit. The outcome's DroppedBy names the ledgers that lack the commit.
 	CodeSplit = "split"
 	// CodeNoDetail is the code of a rejection or a refusal so old that its ledger keeps only its status and height.
 	CodeNoDetail = "no_detail"

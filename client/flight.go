@@ -84,6 +84,7 @@ type flight struct {
 	// dryNonce is only in a dry run.
 	dryNonce []byte
 	errand   *courier.Errand
+	sentAt   time.Time
 	outcome  *Outcome // the last refusal, or the commit
 	retryAt  time.Time
 	// missing is the ledger that the last attempt found unavailable.
@@ -202,7 +203,9 @@ func (f *flight) finish(droppedBy []string, unheard *wire.Outcome) {
 
 func (f *flight) retry(now time.Time, refusal *Error) {
 	// The refusal of an earlier submission of this id: the present one has not had an attempt yet.
-	inherited := f.outcome.Repeated && (f.outcome.Attempt > f.attempt || !f.errand.Resent())
+	// After a resend that is in doubt, which matters only if other keys may have signed that submission.
+	ofOtherKeys := refusal.Code == CodeBeyondAuthority && f.attempt == 1 && !f.current
+	inherited := f.outcome.Repeated && (f.outcome.Attempt > f.attempt || !f.errand.Resent() || ofOtherKeys)
 	f.attempt = f.outcome.Attempt
 	if refusal.Code == contract.Overloaded && refusal.Port == "" && !inherited { // A full port must not slow the other calls.
 		f.lane.refused(now)
@@ -210,9 +213,12 @@ func (f *flight) retry(now time.Time, refusal *Error) {
 	pause := min(backoffFirst<<min(f.attempt-1, 8), backoffCap)
 	f.retryAt = now.Add(max(refusal.RetryAfter, pause/2) + rand.N(pause/2))
 	switch {
-	case f.keys[0] == nil, request.ForOtherCut(f.outcome.Outcome), refusal.Code == CodeSplit,
-		!inherited && !f.patientAt(f.retryAt):
+	case f.keys[0] == nil, request.ForOtherCut(f.outcome.Outcome),
+		!inherited && (!f.patientAt(f.retryAt) || refusal.Code == CodeBeyondAuthority):
 		f.giveUp(now, nil)
+	case inherited && refusal.Code == CodeBeyondAuthority: // It keeps its room, since that refusal cannot stand for its own.
+		f.lane.kept++
+		f.calls.begin(f)
 	case inherited:
 		f.enter(resting)
 		f.calls.admit(now, f)
@@ -259,7 +265,7 @@ func newNonce() []byte {
 
 func (f *flight) send(now time.Time, signed []byte) {
 	f.enter(deciding)
-	f.askedFor = len(f.successors)
+	f.askedFor, f.sentAt = len(f.successors), now
 	f.errand = f.calls.route.courier.Send(now, &wire.Item{Signed: &wire.Item_Call{Call: signed}}, f)
 }
 

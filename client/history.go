@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"harbourline.example/calltree/contract"
@@ -67,7 +69,7 @@ func (c *Client) History(ctx context.Context, signer Signer, ledger string, span
 	return func(yield func(Entry, error) bool) {
 		h := &history{client: c, signer: signer, ledger: ledger, Range: span, anywhere: span.From == Cursor{}}
 		h.pollSize, h.panel.size = firstPageBytes, firstPageBytes
-		h.locator = sources{client: c, signer: signer, ledger: ledger}
+		h.locator = sources{client: c, signer: signer, ledger: ledger, located: &h.vouched}
 		if h.anywhere {
 			h.From.Height = 1 // No ledger has an earlier block.
 		}
@@ -106,6 +108,8 @@ type history struct {
 	head       *wire.Header
 	answeredAt time.Time
 	locator    sources
+	// vouched is the last certificate that has borne out a stretch. No session has seen it.
+	vouched atomic.Pointer[wire.Certificate]
 	// heardAt is when the reader last began to ask whether the epoch lasts, and was answered.
 	heardAt time.Time
 
@@ -198,6 +202,13 @@ func (h *history) present(ctx context.Context) (height uint64, err error) {
 
 func (h *history) foreign(ctx context.Context, why string) error {
 	return h.client.foreign(ctx, h.ledger, h.place, why)
+}
+
+// showRead is for a ledger that lacks the reader's place. One that has been put back stops at what the reader has had.
+func (h *history) showRead(ctx context.Context) {
+	read := []*wire.Certificate{h.client.Seen()[h.ledger], h.vouched.Load()}
+	// The reader goes back or fails whatever the answer.
+	_ = h.client.Show(ctx, h.ledger, slices.DeleteFunc(read, func(c *wire.Certificate) bool { return c == nil }))
 }
 
 func (h *history) pause(ctx context.Context, length time.Duration, trouble error) error {

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/google/btree"
+
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 const (
@@ -21,13 +23,18 @@ const (
 	rateFade   = 7.0 / 8
 	// A backlog is growing if the lane has more requests than ever, by a share of its rate, in growingFor periods in a row.
 	growingFor, growingBy = 2, 0.03
+	// While a lane sheds calls that have no patience, they wait for only shortQueue.
+	shortQueue = 250 * time.Millisecond
 )
 
-// window limits one member's unanswered requests on one ledger, much as TCP limits packets. It is wide open until a
-// validator says busy or the ledger says overloaded.
+// window limits one member's unanswered requests on one ledger. The validator says how many calls it allows. For queries, and
+// with a validator of an earlier release, the window finds that out much as TCP does: it is wide open until a validator says
+// busy. It also narrows in that way when the ledger says overloaded.
 type window struct {
 	open        int
 	size, least float64
+	// allowance is the validator's last word, or zero.
+	allowance int
 	// Setbacks have come from troubledAt until narrowedAt.
 	troubledAt, narrowedAt time.Time
 	// calm is how long after that the window grows quickly again.
@@ -43,8 +50,10 @@ type window struct {
 }
 
 func (w *window) hasRoom(now time.Time) bool {
-	return w.open < int(w.size) && !now.Before(w.pausedUntil)
+	return w.open < int(w.size) && (w.allowance == 0 || w.open < w.allowance) && !now.Before(w.pausedUntil)
 }
+
+func (w *window) allow(requests int) { w.allowance = max(requests, int(w.least)) }
 
 // narrow leaves room for a share of the requests that are open.
 func (w *window) narrow(now time.Time, share float64) {
@@ -86,6 +95,8 @@ func (w *window) answered(now time.Time) {
 type ticket struct {
 	due    time.Time
 	number uint64
+	// since is when it began to wait for room.
+	since time.Time
 }
 
 func (t ticket) place() ticket { return t }
@@ -103,17 +114,21 @@ func newBacklog[T ticketed]() *btree.BTreeG[T] {
 
 // lane is a window with the requests that wait for it. Those that were bounced go first, since they have been sent.
 //
-// Held requests go in the order in which their patience ends, which loses none while all of them can be sent in time. When there
-// are more than that, some will be refused in any order, and that one would make each of the others wait for all of its patience.
-// It would also keep new requests late long after the overload. So a lane that is overrun sends its newest first.
-// So does one whose backlog goes on growing while the ledger answers. A sender that keeps a fixed number under way has no such
-// backlog, and its oldest would starve.
+// Held requests go in the order in which their patience ends, for as long as the oldest can still be on time. Past that, this
+// order would make each of them late, and new ones too long after the overload. So the lane is then overrun, and sends its
+// newest first, if its backlog goes on growing or cannot all be sent within its patience. A sender that keeps a fixed number
+// under way has no such backlog, and its oldest would starve. Whatever room is left by the requests that can be on time goes to
+// the oldest, which would be the next to be refused.
 type lane[Sent, Unsent ticketed] struct {
 	window
 	parked       *btree.BTreeG[Sent]
 	held         *btree.BTreeG[Unsent]
 	overrunUntil time.Time
 	growth       growth
+	// shedAt is when a request was last refused for a queue that was too long, and clearAt when none last waited.
+	shedAt, clearAt time.Time
+	// kept is how many more requests have come than have left, since the validator was last told.
+	kept int
 }
 
 // growth follows how many requests a lane has had since it began to hold some back.
@@ -155,11 +170,65 @@ func (l *lane[_, _]) delay() time.Duration {
 	return time.Duration(float64(l.parked.Len()+l.held.Len()) / l.rate * float64(time.Second))
 }
 
+// waited returns how long the oldest request has waited for room, or would have if none were shed.
+func (l *lane[_, _]) waited(now time.Time) (longest time.Duration) {
+	if l.sheds(now) {
+		longest = limits.QueueFor
+	}
+	if oldest, ok := l.parked.Min(); ok {
+		longest = max(longest, now.Sub(oldest.place().since))
+	}
+	if oldest, ok := l.held.Min(); ok {
+		longest = max(longest, now.Sub(oldest.place().since))
+	}
+	return longest
+}
+
+// shed takes a request with no patience that has waited for as long as the queue allows, and returns those that are to be
+// refused. At first that is all of its kind, so that the queue is short from then on.
+func (l *lane[_, Unsent]) shed(now time.Time, lapsed Unsent, impatient func(Unsent) bool) (refused []Unsent) {
+	defer func() { l.shedAt = now }()
+	if l.sheds(now) {
+		return []Unsent{lapsed}
+	}
+	for request := range l.held.Ascend {
+		if impatient(request) {
+			refused = append(refused, request)
+		}
+	}
+	return refused
+}
+
+// swamped reports that a request which joins the queue cannot be on time, and that the oldest soon cannot. The rate may yet
+// double early in a surge, so the queue must then be twice as long.
+func (l *lane[_, _]) swamped(now time.Time) bool {
+	delay := l.delay()
+	if delay <= limits.QueueFor || l.sheds(now) {
+		return false
+	}
+	waited := l.waited(now)
+	return waited >= limits.QueueFor*3/4 || waited >= limits.QueueFor/2 && delay > 2*limits.QueueFor
+}
+
+func (l *lane[_, _]) sheds(now time.Time) bool { return now.Sub(l.shedAt) < calmAfter }
+
+// queueFor returns how long a request that has no patience may wait for room.
+func (l *lane[_, _]) queueFor(now time.Time) time.Duration {
+	if l.sheds(now) {
+		return shortQueue
+	}
+	return limits.QueueFor
+}
+
 // park takes out of the window a request for which a validator had no room. The rest are what it does have room for.
 func (l *lane[Sent, _]) park(now, again time.Time, request Sent) {
 	l.parked.ReplaceOrInsert(request)
 	l.open--
-	l.narrow(now, 1)
+	if l.allowance == 0 {
+		l.narrow(now, 1)
+	} else {
+		l.allow(min(l.allowance, l.open))
+	}
 	l.pausedUntil = again
 }
 
@@ -176,8 +245,13 @@ func (l *lane[_, Unsent]) foresee(now time.Time, request Unsent) {
 	if l.held.Len() == 0 {
 		l.overrunUntil, l.growth = time.Time{}, growth{}
 	}
-	due, grows := request.place().due, l.growth.goesOn(now, l.open+l.parked.Len()+l.held.Len(), &l.window)
-	if l.held.Len() > 0 && (grows || now.Add(l.delay()).After(due)) && due.After(l.overrunUntil) {
+	requests := l.open + l.parked.Len() + l.held.Len()
+	if now.Before(l.overrunUntil) { // Requests now lapse, so the backlog can be short of its peak although it would grow.
+		l.growth.most = min(l.growth.most, requests)
+	}
+	due, grows := request.place().due, l.growth.goesOn(now, requests, &l.window)
+	late := l.held.Len() > 0 && l.waited(now) >= min(limits.QueueFor, due.Sub(now)/2)
+	if late && (grows || now.Add(l.delay()).After(due)) && due.After(l.overrunUntil) {
 		l.overrunUntil = due
 	}
 }
@@ -189,8 +263,10 @@ func (l *lane[_, Unsent]) hold(now time.Time, request Unsent) {
 
 // next returns the held request whose turn it is.
 func (l *lane[_, Unsent]) next(now time.Time) (Unsent, bool) {
-	if now.Before(l.overrunUntil) {
-		return l.held.Max()
+	if now.Before(l.overrunUntil) || l.sheds(now) {
+		if newest, ok := l.held.Max(); ok && now.Sub(newest.place().since) < limits.QueueFor {
+			return newest, true
+		}
 	}
 	return l.held.Min()
 }

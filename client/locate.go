@@ -62,6 +62,9 @@ func (s *sources) headers(
 		if !wanted(headers) {
 			return nil, v.failure(ErrOmitted)
 		}
+		if s.located != nil {
+			s.located.Store(reply.Excerpts[0].GetCertificate())
+		}
 		return headers, nil
 	}
 	return consult(ctx, s, "Locate", ask)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +23,8 @@ type Outcome struct {
 	*wire.Outcome
 	// Statement holds the outcome, and gives its block, its signers and its Receipt.
 	Statement receipt.Statement
+	// SentAt is when this client last let the call go, after any wait for room. It is zero in the answer to a query.
+	SentAt time.Time
 
 	openingKey []byte
 }
@@ -91,19 +94,10 @@ func (o *Outcome) failure() *Error {
 	return failure
 }
 
-// paidInLostBlocks reports whether a port has carried out a deal that its root has lost too, and so can only refuse. That is a
-// participant's word, and counts only after a cut of the root.
-func paidInLostBlocks(outcome *wire.Outcome, rootCuts uint32) bool {
-	return rootCuts > 0 && outcome.Status == wire.Status_STATUS_REFUSED && outcome.Fault.GetCause() == string(reason.PortPaid)
-}
-
 func (o *Outcome) faultError() *Error {
 	failure := faultError(o.Fault)
 	if o.Status == wire.Status_STATUS_REFUSED {
 		failure.Kind = ErrRefused
-	}
-	if paidInLostBlocks(o.Outcome, o.Statement.Header().Cuts) {
-		failure.Kind, failure.Code, failure.RetryAfter = ErrSplit, CodeSplit, 0
 	}
 	if o.Brief {
 		failure.Code, failure.Ledger = cmp.Or(failure.Code, CodeNoDetail), cmp.Or(failure.Ledger, o.Statement.Header().Ledger)

@@ -15,7 +15,7 @@ func (qs *queries) add(now time.Time, q *question) {
 		qs.lanes[q.signer.Name] = newLane[*inquiry, *question](1)
 	}
 	qs.asked++
-	q.lane, q.ticket = qs.lanes[q.signer.Name], ticket{q.wait.until, qs.asked}
+	q.lane, q.ticket = qs.lanes[q.signer.Name], ticket{q.wait.until, qs.asked, now}
 	switch {
 	case qs.join(q):
 	case q.lane.isClear(now):

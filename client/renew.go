@@ -153,7 +153,7 @@ func (r *Renewer) reach(ctx context.Context, ledger string) *Error {
 	if _, err = r.client.validators(ledger); err == nil {
 		r.client.discover(ctx, ledger)
 		_, err = askAll(ctx, r.client, ledger, func(ctx context.Context, v *Validator) (bool, error) {
-			return dial.Follow(ctx, r.client.Trust(), ledger, v.conn)
+			return dial.Follow(ctx, r.client.Trust(), ledger, v.conn.Line)
 		})
 	}
 	r.reached[ledger] = err
@@ -170,7 +170,7 @@ func (r *Renewer) hasEnded(ctx context.Context, at ledgerEpoch) (bool, *Error) {
 		quorum := trust.Validators(at.ledger).Quorum()
 		heard := map[string]bool{} // A validator may be asked twice.
 		_, failure := askAll(ctx, r.client, at.ledger, func(ctx context.Context, v *Validator) (bool, error) {
-			if _, err := dial.Follow(ctx, trust, at.ledger, v.conn); err != nil || ended() {
+			if _, err := dial.Follow(ctx, trust, at.ledger, v.conn.Line); err != nil || ended() {
 				return ended(), err
 			}
 			mu.Lock()

@@ -69,6 +69,7 @@ func (h *history) moveTo(cursor Cursor) { h.From, h.place, h.lastHeight = cursor
 // goBack is for when the reader's place is no longer in the ledger. It has yielded nothing since its foothold, so if that has
 // survived, it goes on from there and nothing comes twice.
 func (h *history) goBack(ctx context.Context, why string) error {
+	h.showRead(ctx)
 	if h.place == h.foothold {
 		return h.foreign(ctx, why)
 	}

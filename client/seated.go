@@ -72,6 +72,7 @@ func (h *history) epochLasts(ctx context.Context) bool {
 func (h *history) certified(ctx context.Context, height uint64, pages []page) (*wire.Header, error) {
 	for _, p := range pages {
 		if header, err := h.client.Trust().OpenHeader(h.ledger, p.last); err == nil && header.Height >= height {
+			h.vouched.Store(p.last.GetCertificate())
 			return header, nil
 		}
 	}

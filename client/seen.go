@@ -38,19 +38,12 @@ func (c *Client) Seen() map[string]*wire.Certificate {
 // Show has a ledger's validators compare some certificates with their own blocks, such as those of receipts. They must have
 // been verified. It fails with CodeRolledBack if more validators than may lie have found one that is not of their history, or
 // have other handovers than the Trust. It is refused as unavailable if less than a quorum has taken them all.
-//
-// A validator that has pruned a block finds nothing against its certificate. Use Compare to tell that from having the block.
+// It is rejected with CodePruned if too few validators still keep a block at such a height, since the ledger then cannot tell
+// whether it has lost that.
 func (c *Client) Show(ctx context.Context, ledger string, certificates []*wire.Certificate) error {
-	_, err := c.Compare(ctx, ledger, certificates)
-	return err
-}
-
-// Compare is Show, and also reports whether more validators than may lie still have their own blocks at those heights. If they do
-// not, the ledger cannot tell whether it has lost them.
-func (c *Client) Compare(ctx context.Context, ledger string, certificates []*wire.Certificate) (compared bool, _ error) {
 	validators, err := c.Validators(ledger)
 	if err != nil {
-		return false, err
+		return err
 	}
 	ctx, cancel := Within(ctx, showPatience*time.Duration(1+len(certificates)/limits.ShownCertificates), validators...)
 	defer cancel()
@@ -61,7 +54,7 @@ func (c *Client) Compare(ctx context.Context, ledger string, certificates []*wir
 	answers := make(chan answer, len(validators))
 	for _, v := range validators {
 		go func() {
-			compared, err := dial.Compare(ctx, c.Trust(), ledger, v.conn, certificates)
+			compared, err := dial.Compare(ctx, c.Trust(), ledger, v.conn.Line, certificates)
 			answers <- answer{compared, err}
 		}()
 	}
@@ -82,17 +75,18 @@ func (c *Client) Compare(ctx context.Context, ledger string, certificates []*wir
 		}
 		switch {
 		case contradicting == set.Witnesses():
-			return false, refused(CodeRolledBack, ledger, fmt.Errorf("%s has lost a block that it had certified: %w", ledger, said.err))
+			return refused(CodeRolledBack, ledger, fmt.Errorf("%s has lost a block that it had certified: %w", ledger, said.err))
 		case agreeing >= set.Quorum() && comparing >= set.Witnesses():
-			return true, nil
+			return nil
 		}
 	}
 	if agreeing >= set.Quorum() {
-		return false, nil
+		return rejected(CodePruned, ledger, fmt.Errorf("the validators of %s have pruned a block that was shown, "+
+			"so they cannot tell whether the ledger has lost it by being restored from old images", ledger))
 	}
 	cause := fmt.Errorf("too few validators of %s have taken the certificates for their own, so it may have lost those blocks: %w",
 		ledger, trouble)
-	return false, refused(contract.Unavailable, ledger, cause)
+	return refused(contract.Unavailable, ledger, cause)
 }
 
 // showSeen is for a request that no session carries, and whose answer would miss what a ledger has lost.
@@ -101,7 +95,7 @@ func (v *Validator) showSeen(ctx context.Context) error {
 	if failure != nil {
 		return failure
 	}
-	err := r.courier.Show(ctx, v.conn)
+	err := r.courier.Show(ctx, v.conn.Line)
 	if err == nil {
 		return nil
 	}

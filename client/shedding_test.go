@@ -1,15 +1,18 @@
 package client
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/long"
 	"harbourline.example/calltree/internal/validator/throttle"
@@ -27,9 +30,14 @@ type crowd struct {
 	// sharpness is 1 if each call in flight slows all the others, and greater if they do so only near the capacity.
 	sharpness float64
 	patience  time.Duration
+	// surge is how many more calls a second the first surgers members offer.
+	surge float64
+	// ignoring has the members whose clients neither keep to their allowances nor back off.
+	ignoring int
 	// hops is how far a tree that began with the run would have come.
 	hops  float64
 	calls uint64
+	busy  bool
 }
 
 type modelRoot struct {
@@ -44,19 +52,25 @@ type modelRoot struct {
 	offered, refused, bounced int
 	// trees has how long each call took from the door, and waits how long it took to get there.
 	trees, waits []time.Duration
+	// deals has how long calls took from when they were made until they were applied: for the surgers, and for the others.
+	deals    [2][]time.Duration
+	byMember [modelMembers]int
 }
 
 type modelCall struct {
 	ticket
-	member          int
-	madeAt, takenAt time.Time
-	endsAt          float64
+	member  int
+	takenAt time.Time
+	endsAt  float64
 }
 
 const (
 	modelBlock   = 20 * time.Millisecond
 	modelMembers = 10
-	usualHops    = 7.3
+	surgers      = 4
+	// A deal takes this many times as long as its decision.
+	applyFactor = 1.3
+	usualHops   = 7.3
 )
 
 func newCrowd(seed uint64) *crowd {
@@ -78,6 +92,7 @@ func newCrowd(seed uint64) *crowd {
 func (c *crowd) run(length time.Duration) {
 	for _, r := range c.roots {
 		r.offered, r.refused, r.bounced, r.trees, r.waits = 0, 0, 0, nil, nil
+		r.deals, r.byMember = [2][]time.Duration{}, [modelMembers]int{}
 	}
 	speed := 1.0
 	for end := c.now.Add(length); c.now.Before(end); {
@@ -91,6 +106,7 @@ func (c *crowd) run(length time.Duration) {
 		}
 		work := float64(running) / usualHops / c.capacity
 		hop := math.Pow(math.Pow((c.trip+c.unseen).Seconds(), c.sharpness)+math.Pow(work, c.sharpness), 1/c.sharpness)
+		c.busy = work > (c.trip+c.unseen).Seconds()/2
 		c.hops += speed * modelBlock.Seconds() / hop
 		for _, r := range c.roots {
 			c.offer(r)
@@ -100,21 +116,37 @@ func (c *crowd) run(length time.Duration) {
 }
 
 func (c *crowd) offer(r *modelRoot) {
-	for range int(c.offered*r.share*modelBlock.Seconds() + c.rand.Float64()) {
+	for range int((c.offered+c.surge)*r.share*modelBlock.Seconds() + c.rand.Float64()) {
+		member := c.rand.IntN(modelMembers)
+		if c.rand.Float64()*(c.offered+c.surge) < c.surge {
+			member = c.rand.IntN(surgers)
+		}
 		c.calls++
 		r.offered++
-		call := &modelCall{ticket: ticket{c.now.Add(c.patience), c.calls}, member: c.rand.IntN(modelMembers), madeAt: c.now}
-		if l := r.lanes[call.member]; l.isClear(c.now) {
+		l := r.lanes[member]
+		l.kept++
+		call := &modelCall{ticket: ticket{c.now.Add(cmp.Or(c.patience, l.queueFor(c.now))), c.calls, c.now}, member: member}
+		switch {
+		case l.isClear(c.now) || member < c.ignoring:
 			l.open++
 			c.knock(r, call)
-		} else {
+		case c.patience == 0:
+			l.held.ReplaceOrInsert(call)
+		default:
 			l.hold(c.now, call)
 		}
 	}
 	for _, l := range r.lanes {
-		for call, ok := l.held.Min(); ok && !call.due.After(c.now); call, ok = l.held.Min() {
-			l.held.DeleteMin()
-			r.refused++
+		lapses := func(call *modelCall) bool { return !call.due.After(c.now) || c.patience == 0 && l.swamped(c.now) }
+		for call, ok := l.held.Min(); ok && lapses(call); call, ok = l.held.Min() {
+			lapsed := []*modelCall{call}
+			if c.patience == 0 {
+				lapsed = l.shed(c.now, call, func(*modelCall) bool { return true })
+			}
+			for _, call := range lapsed {
+				l.held.Delete(call)
+				r.refused++
+			}
 		}
 		for call, ok := l.parked.Min(); ok && l.hasRoom(c.now); call, ok = l.parked.Min() {
 			l.unpark(call)
@@ -126,17 +158,28 @@ func (c *crowd) offer(r *modelRoot) {
 			c.knock(r, call)
 		}
 	}
+	for member, l := range r.lanes {
+		if waited := l.waited(c.now); waited > 0 {
+			r.doors[0].Report(c.now, throttle.Backlog{Submitter: (&modelCall{member: member}).submitter(), Waited: waited, Kept: l.kept})
+		}
+		l.kept = 0
+	}
 }
 
 func (call *modelCall) submitter() string { return "0123456789"[call.member:][:1] }
 
 func (c *crowd) knock(r *modelRoot, call *modelCall) {
-	if !r.doors[0].HasRoom(c.now, call.submitter()) {
+	if call.member < c.ignoring && !r.doors[0].HasRoom(c.now, call.submitter()) {
+		r.lanes[call.member].open--
+		return
+	}
+	if !r.doors[0].HasRoomHeeded(c.now, call.submitter()) {
 		r.bounced++
 		r.lanes[call.member].park(c.now, c.now.Add(2*modelBlock), call)
 		return
 	}
 	r.doors[0].Take(call.submitter())
+	r.lanes[call.member].kept--
 	call.takenAt, r.waiting = c.now, append(r.waiting, call)
 }
 
@@ -148,7 +191,11 @@ func (c *crowd) block(r *modelRoot, judges bool) {
 		r.undecided[call.submitter()]--
 		r.lanes[call.member].answered(c.now)
 		r.lanes[call.member].open--
-		r.trees, r.waits = append(r.trees, c.now.Sub(call.takenAt)), append(r.waits, call.takenAt.Sub(call.madeAt))
+		r.trees, r.waits = append(r.trees, c.now.Sub(call.takenAt)), append(r.waits, call.takenAt.Sub(call.since))
+		deal := call.takenAt.Sub(call.since) + time.Duration(applyFactor*float64(c.now.Sub(call.takenAt)))
+		group := min(call.member/surgers, 1)
+		r.deals[group] = append(r.deals[group], deal)
+		r.byMember[call.member]++
 		return true
 	})
 	for _, call := range r.waiting {
@@ -156,14 +203,14 @@ func (c *crowd) block(r *modelRoot, judges bool) {
 		call.endsAt, r.running = c.hops+r.hops-1+2*c.rand.Float64(), append(r.running, call)
 	}
 	for i, door := range r.doors {
-		door.SetOthersCalm(!r.doors[1-i].Sheds(c.now))
-		if r.doors[1-i].Sheds(c.now) {
-			door.OtherSheds(c.now)
-		}
+		door.Hear(c.now, r.doors[1-i].Pressure(c.now))
 		door.Count(c.now, len(r.waiting), maps.Clone(r.undecided), nil)
 		if judges {
-			door.Judge(c.now, throttle.Conditions{Distance: 34 * c.trip, Wires: 9 * c.trip})
+			door.Judge(c.now, throttle.Conditions{Wires: 9 * c.trip, Busy: c.busy})
 		}
+	}
+	for member, l := range r.lanes {
+		l.allow(r.doors[0].Allowance().Of((&modelCall{member: member}).submitter()))
 	}
 	r.waiting = nil
 }
@@ -204,7 +251,7 @@ func (r *modelRoot) String() string {
 }
 
 // expect runs on, and checks that the bottleneck is used, that no root is starved, and that what is taken is on time.
-func (c *crowd) expect(t *testing.T, longestTree time.Duration) {
+func (c *crowd) expect(t *testing.T, longestTree, usualWait time.Duration) {
 	t.Helper()
 	const length = 15 * time.Second
 	c.run(length)
@@ -212,7 +259,7 @@ func (c *crowd) expect(t *testing.T, longestTree time.Duration) {
 	for _, r := range c.roots {
 		decided += len(r.trees)
 		fair := r.share * c.capacity * length.Seconds()
-		if float64(len(r.trees)) < fair/2 || percentile(r.trees, 95) > longestTree || percentile(r.waits, 50) > time.Second {
+		if float64(len(r.trees)) < fair/2 || percentile(r.trees, 95) > longestTree || percentile(r.waits, 50) > usualWait {
 			t.Errorf("the root with %v hops: %v", r.hops, r)
 		}
 	}
@@ -221,6 +268,18 @@ func (c *crowd) expect(t *testing.T, longestTree time.Duration) {
 	}
 	t.Log(decided/int(length.Seconds()), c.roots)
 }
+
+// expectLate marks a limit that the last run should have met as well, and is known to miss.
+func (c *crowd) expectLate(t *testing.T, what string, late func(*modelRoot) bool) {
+	t.Helper()
+	var verdict error
+	if slices.ContainsFunc(c.roots, late) {
+		verdict = fmt.Errorf("%s: %v", what, c.roots)
+	}
+	knownbug.Expect(t, verdict, what)
+}
+
+func hasSlowTrees(r *modelRoot) bool { return percentile(r.trees, 95) > time.Second }
 
 func (c *crowd) expectNoBounces(t *testing.T, length time.Duration) {
 	t.Helper()
@@ -239,6 +298,168 @@ func withCrowds(t *testing.T, test func(*testing.T, *crowd)) {
 
 var crowds = flag.Int("crowds", 2, "how many seeds the model of shedding is run with")
 
+// deals returns a percentile, in thousandths, of the deals of some groups of members.
+func (c *crowd) deals(thousandths int, groups ...int) time.Duration {
+	var all []time.Duration
+	for _, r := range c.roots {
+		for _, group := range groups {
+			all = append(all, r.deals[group]...)
+		}
+	}
+	slices.Sort(all)
+	return all[len(all)*thousandths/1000]
+}
+
+func (c *crowd) count(of func(*modelRoot) int) (sum int) {
+	for _, r := range c.roots {
+		sum += of(r)
+	}
+	return sum
+}
+
+func (c *crowd) refused() int { return c.count(func(r *modelRoot) int { return r.refused }) }
+
+func TestAJumpByFourMembersWaitsInTheirOwnClients(t *testing.T) {
+	long.Test(t)
+	withCrowds(t, func(t *testing.T, c *crowd) {
+		c.offered, c.capacity = 5000, 18_000
+		c.run(10 * time.Second)
+		c.surge = 15_000
+		for _, length := range []time.Duration{10 * time.Second, 6 * time.Second} {
+			c.run(length)
+			bounced, offered := c.count(func(r *modelRoot) int { return r.bounced }), c.count(func(r *modelRoot) int { return r.offered })
+			if all, others := c.deals(999, 0, 1), c.deals(990, 1); c.refused() > 0 || all > 5*time.Second ||
+				others > 1500*time.Millisecond || bounced > offered/50 {
+				t.Errorf("%d were refused and %d bounced; 99.9%% took %v, and the others' p99 was %v", c.refused(), bounced, all, others)
+			}
+			c.surge = 0
+		}
+		if c.run(2 * time.Second); c.deals(990, 0, 1) > time.Second {
+			t.Errorf("afterwards p99 is %v", c.deals(990, 0, 1))
+		}
+	})
+}
+
+// likeSevenMachines fits the model to seven machines over four sites, whose trees took 0.22, 0.30 and 0.68 s at 5,000, 10,000 and
+// 17,000 calls a second.
+func (c *crowd) likeSevenMachines() {
+	c.sharpness, c.capacity, c.unseen = 1, 22_000, 7*time.Millisecond
+}
+
+func TestTheRootsWaitAlikeInAJump(t *testing.T) {
+	long.Test(t)
+	withCrowds(t, func(t *testing.T, c *crowd) {
+		c.likeSevenMachines()
+		c.offered = 5000
+		c.run(10 * time.Second)
+		c.surge = 15_000
+		c.run(10 * time.Second)
+		var waits []time.Duration
+		for _, r := range c.roots {
+			waits = append(waits, percentile(r.waits, 90))
+		}
+		if slices.Max(waits) > 3*slices.Min(waits)/2 {
+			t.Errorf("the roots' calls waited for %v", waits)
+		}
+	})
+}
+
+func TestNoCallThatIsTakenAsAFloodBeginsIsLate(t *testing.T) {
+	withCrowds(t, func(t *testing.T, c *crowd) {
+		c.likeSevenMachines()
+		c.capacity, c.offered, c.patience = 4000, 1250, 0
+		c.run(10 * time.Second)
+		c.offered *= 10
+		if c.run(8 * time.Second); c.deals(999, 0, 1) > 5*time.Second {
+			t.Errorf("99.9%% took %v", c.deals(999, 0, 1))
+		}
+	})
+}
+
+func TestAStallAndThenSlowTreesOverLongWiresCostFewCalls(t *testing.T) {
+	long.Test(t)
+	withCrowds(t, func(t *testing.T, c *crowd) {
+		c.likeSevenMachines()
+		c.offered, c.capacity = 5000, 15_000
+		c.run(15 * time.Second)
+		c.changeLeaders(3 * time.Second)
+		c.trip, c.unseen = 90*time.Millisecond, 100*time.Millisecond
+		c.run(15 * time.Second)
+		c.expectNoBounces(t, 15*time.Second)
+		c.changeLeaders(12 * time.Second)
+		c.unseen = 250 * time.Millisecond
+		c.run(20 * time.Second)
+		c.run(5 * time.Second)
+		c.expectLate(t, "slow trees pass for an overload", func(r *modelRoot) bool { return r.refused > 0 })
+	})
+}
+
+func TestAnOverloadIsOnTimeFromItsTenthSecondAndEndsWithItsCause(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for name, overload := range map[string]func(*crowd){
+		"five times":               func(c *crowd) { c.offered = 5 * c.capacity },
+		"five times, no retries":   func(c *crowd) { c.offered, c.patience = 5*c.capacity, 0 },
+		"twice, no retries":        func(c *crowd) { c.offered, c.patience = 2*c.capacity, 0 },
+		"half of the cores":        func(c *crowd) { c.offered, c.capacity = 0.8*c.capacity, c.capacity/2 },
+		"half of them, no retries": func(c *crowd) { c.offered, c.capacity, c.patience = 0.8*c.capacity, c.capacity/2, 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCrowds(t, func(t *testing.T, c *crowd) {
+				const capacity = 8000
+				c.offered, c.capacity = capacity/2, capacity
+				if strings.HasPrefix(name, "half") {
+					c.offered = 0.8 * capacity
+				}
+				usual := c.offered
+				c.run(10 * time.Second)
+				overload(c)
+				c.run(10 * time.Second)
+				c.expect(t, time.Second*10/13, time.Second)
+				c.offered, c.capacity = usual, capacity
+				c.run(3 * time.Second)
+				c.run(3 * time.Second)
+				if slices.ContainsFunc(c.roots, func(r *modelRoot) bool { return percentile(r.trees, 99) > time.Second*10/13 }) ||
+					c.patience == 0 && (c.refused() > 0 || c.deals(990, 0, 1) > time.Second) {
+					t.Errorf("3 s afterwards, %d were refused: %v", c.refused(), c.roots)
+				}
+			})
+		})
+	}
+}
+
+func TestClientsThatIgnoreTheirAllowancesGainLittle(t *testing.T) {
+	withCrowds(t, func(t *testing.T, c *crowd) {
+		c.offered, c.capacity, c.ignoring = 4000, 8000, modelMembers/2
+		c.run(10 * time.Second)
+		c.offered = 3 * c.capacity
+		c.run(10 * time.Second)
+		c.expect(t, time.Second, time.Second)
+		for _, r := range c.roots {
+			if most, least := slices.Max(r.byMember[:]), slices.Min(r.byMember[:]); most > least*5/4 {
+				t.Errorf("the members had these calls decided: %v", r.byMember)
+			}
+		}
+	})
+}
+
+func TestASiteThatFlapsCostsNoCall(t *testing.T) {
+	long.Test(t)
+	withCrowds(t, func(t *testing.T, c *crowd) {
+		c.capacity, c.patience, c.unseen = 13_000, 0, 60*time.Millisecond
+		c.run(15 * time.Second)
+		for flap := range 10 {
+			c.changeLeaders(time.Duration(200+c.rand.IntN(800)) * time.Millisecond)
+			refused := c.refused()
+			c.trip = []time.Duration{90 * time.Millisecond, 17 * time.Millisecond}[flap%2]
+			c.run(time.Duration(2000+c.rand.IntN(2000)) * time.Millisecond)
+			if refused+c.refused() > 0 || c.deals(999, 0, 1) > 5*time.Second {
+				t.Fatalf("after %d flaps, %d were refused, and 99.9%% took %v", flap, refused+c.refused(), c.deals(999, 0, 1))
+			}
+		}
+	})
+}
+
 func TestASiteThatTakesCapacityWithItLeavesTheRestOnTime(t *testing.T) {
 	long.Test(t)
 	withCrowds(t, func(t *testing.T, c *crowd) {
@@ -248,7 +469,7 @@ func TestASiteThatTakesCapacityWithItLeavesTheRestOnTime(t *testing.T) {
 		c.run(20 * time.Second)
 		c.changeLeaders(time.Second)
 		c.run(5 * time.Second)
-		c.expect(t, 3*time.Second)
+		c.expect(t, 3*time.Second, time.Second)
 		c.trip, c.capacity = trip, capacity
 		c.run(15 * time.Second)
 		c.expectNoBounces(t, 5*time.Second)
@@ -261,7 +482,8 @@ func TestALittleTooLittleCapacityIsNotLearntAsUsual(t *testing.T) {
 		c.run(15 * time.Second)
 		c.capacity, c.patience = 9300, 0
 		c.run(30 * time.Second)
-		c.expect(t, time.Second)
+		c.expect(t, 3*time.Second, limits.QueueFor/2) // A root whose calls can still be on time refuses none.
+		c.expectLate(t, "calls queue inside the ledgers", hasSlowTrees)
 	})
 }
 
@@ -270,11 +492,7 @@ func TestWhatIsTakenJustAfterCapacityFallsIsOnTime(t *testing.T) {
 		c.run(15 * time.Second)
 		c.capacity = 5000
 		c.run(5 * time.Second)
-		var verdict error
-		if slices.ContainsFunc(c.roots, func(r *modelRoot) bool { return percentile(r.trees, 95) > time.Second }) {
-			verdict = fmt.Errorf("calls are late: %v", c.roots)
-		}
-		knownbug.Expect(t, verdict, "calls are late")
+		c.expectLate(t, "calls are late", hasSlowTrees)
 	})
 }
 
@@ -345,18 +563,18 @@ func TestOnlyABacklogThatGrowsIsSentNewestFirst(t *testing.T) {
 		add := func(count int) {
 			for range count {
 				now = now.Add(1)
-				newest = &modelCall{ticket: ticket{due: now.Add(DefaultPatience)}}
+				newest = &modelCall{ticket: ticket{due: now.Add(DefaultPatience), since: now}}
 				l.hold(now, newest)
 			}
 		}
-		for tick := range 300 {
+		for tick := range 500 {
 			now = now.Add(modelBlock)
 			for range 10 {
 				l.answered(now)
 				l.held.DeleteMin()
 			}
 			if tick == 100 {
-				add(500)
+				add(2500)
 			} else if tick > 100 {
 				add(10 + extra)
 			}

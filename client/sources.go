@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"harbourline.example/calltree/contract"
@@ -28,9 +29,11 @@ const (
 
 // sources are a ledger's validators, for answers that prove themselves, so that any one of them will do.
 type sources struct {
-	client *Client
-	signer Signer
-	ledger string
+	// located, if set, is given the certificate of each header that is found.
+	located *atomic.Pointer[wire.Certificate]
+	client  *Client
+	signer  Signer
+	ledger  string
 	// failed has the names of those that have failed or been outrun. They are asked last.
 	failed []string
 	// refuted has the failures that were lies.

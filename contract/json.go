@@ -27,6 +27,12 @@ func decode[T any](host Host, encoded []byte, from source) (value T, err *fault.
 	if fault.Format1(host) {
 		return decodeFormat1[T](encoded, from)
 	}
+	if integer, wanted := any(&value).(*int64); wanted && len(encoded) > 0 { // A balance is read so.
+		if n, size := plainInteger(view(encoded)); size == len(encoded) {
+			*integer = n
+			return value, nil
+		}
+	}
 	layout := layoutOf(reflect.TypeFor[T]())
 	if layout.plain != nil {
 		if value, ok := decodePlain[T](layout.plain, encoded); ok {
@@ -70,10 +76,14 @@ func readAs[T any](r *reader, layout *layout) (value T, err *fault.Fault) {
 }
 
 func encode[T any](ctx Context, value T) []byte {
-	if p := layoutOf(reflect.TypeFor[T]()).plain; p != nil {
-		return bytes.Clone(p.write(make([]byte, 0, 4*usualBytes), unsafe.Pointer(&value)))
+	p, place := layoutOf(reflect.TypeFor[T]()).plain, unsafe.Pointer(&value)
+	if boxed, isAny := any(&value).(*any); isAny { // An event's data is.
+		p, place = plainIn(boxed)
 	}
-	return encodeAny(ctx, value)
+	if p == nil {
+		return encodeAny(ctx, value)
+	}
+	return bytes.Clone(p.write(make([]byte, 0, 4*usualBytes), place))
 }
 
 func encodeAny[T any](ctx Context, value T) []byte {

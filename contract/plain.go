@@ -63,6 +63,19 @@ func plainOf(t reflect.Type, s *shape, depth int) *plain {
 	return p
 }
 
+// plainIn finds a plain struct in an interface, or returns nil. An interface is a type and then the address of its value, unless
+// that is no larger than an address.
+func plainIn(boxed *any) (*plain, unsafe.Pointer) {
+	t := reflect.TypeOf(*boxed)
+	if t == nil || t.Size() <= unsafe.Sizeof(boxed) {
+		return nil, nil
+	}
+	if layout := layoutOf(t); !layout.rivals && !layout.delicate && !layout.unchecked {
+		return layout.plain, (*[2]unsafe.Pointer)(unsafe.Pointer(boxed))[1]
+	}
+	return nil, nil
+}
+
 func writesItself(t reflect.Type) bool {
 	t = reflect.PointerTo(t)
 	return t.Implements(reflect.TypeFor[json.Marshaler]()) || t.Implements(reflect.TypeFor[encoding.TextMarshaler]())

@@ -47,6 +47,14 @@ func comparePlain(t *testing.T, text []byte) bool {
 		if written, library := encode(Context{}, got), encodeAny(Context{}, got); !bytes.Equal(written, library) {
 			t.Fatalf("%+v: wrote %s, and the library %s", got, written, library)
 		}
+		// The second is as large as an address, and the third is one.
+		for _, boxed := range []any{got, struct{ N int64 }{got.Count}, struct {
+			Via *string `json:"via,omitempty"`
+		}{got.Leg.Via}, got.Leg, &got, nil} {
+			if written, library := encode(Context{}, boxed), encodeAny(Context{}, boxed); !bytes.Equal(written, library) {
+				t.Fatalf("%#v in an interface: wrote %s, and the library %s", boxed, written, library)
+			}
+		}
 	}
 	_, taken := decodePlain[voyage](layout.plain, text)
 	return taken
@@ -73,6 +81,21 @@ func TestPlainStructsAreReadAndWrittenAsAnyOthers(t *testing.T) {
 	}
 	if taken < 300 {
 		t.Errorf("only %d texts were read the plain way", taken)
+	}
+}
+
+func TestAnIntegerIsReadAsByTheReader(t *testing.T) {
+	for _, text := range []string{
+		"", "0", "-0", "-", "7", "-120", "01", "1.0", "1e1", " 1", "1 ", "+1", "null", `"1"`, "999999999999999999",
+		"9223372036854775807", "-9223372036854775808", "9223372036854775808",
+	} {
+		for _, from := range []source{fromCaller, fromCallee, fromStore} {
+			got, gotErr := decode[int64](nil, []byte(text), from)
+			want, wantErr := decodeAny[int64](layoutOf(reflect.TypeFor[int64]()), []byte(text), from)
+			if got != want || !reflect.DeepEqual(gotErr, wantErr) {
+				t.Errorf("%q: read %d, %v, and the reader %d, %v", text, got, gotErr, want, wantErr)
+			}
+		}
 	}
 }
 
@@ -111,6 +134,16 @@ var cargoText = []byte(`{"owner":"inst02:41","lien":false,"version":12,"country"
 func TestAPlainStructAllocatesOnlyItsText(t *testing.T) {
 	if n := testing.AllocsPerRun(100, func() { encode(Context{}, stored[cargo](Context{}, "k", cargoText)) }); n != 1 {
 		t.Errorf("reading and writing a record made %v allocations", n)
+	}
+}
+
+func TestABalanceAndAnEventTakeThePlainWay(t *testing.T) {
+	balance, event := []byte("1250000"), any(stored[cargo](Context{}, "k", cargoText))
+	if n := testing.AllocsPerRun(100, func() { stored[int64](Context{}, "k", balance) }); n != 0 {
+		t.Errorf("reading a balance made %v allocations", n)
+	}
+	if n := testing.AllocsPerRun(100, func() { encode(Context{}, event) }); n != 1 {
+		t.Errorf("writing an event made %v allocations", n)
 	}
 }
 

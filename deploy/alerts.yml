@@ -18,7 +18,7 @@ groups:
           summary: "{{ $labels.validator }} has not caught up, or has no seat"
 
       - alert: LedgerStalled
-        expr: max by (ledger) (changes(calltree_height[20s])) == 0
+        expr: min by (ledger) (calltree_since_block_seconds) > 20
         for: 15s
         labels: {severity: page}
         annotations:
@@ -30,6 +30,41 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.validator }} gets no answer from {{ $labels.to }}, so {{ $labels.ledger }} bears one fault fewer"
+
+      - alert: NoSpareSeat
+        expr: max by (ledger) (calltree_spare_seats) <= 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "So few seats of {{ $labels.ledger }} answer that one more failure would stop it, if it has not stopped yet"
+
+      - alert: LinkLossy
+        expr: avg_over_time(calltree_link_loss_ratio[2m]) >= 0.02
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.validator }} loses {{ $value | humanizePercentage }} of its packets to {{ $labels.to }}"
+
+      - alert: LinkRelayed
+        expr: calltree_link_relayed == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.validator }} reaches {{ $labels.to }} only by way of another validator"
+
+      - alert: DiskSlow
+        expr: avg_over_time(calltree_sync_seconds[2m]) >= 0.02
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.validator }} takes {{ $value | humanizeDuration }} for a sync"
+
+      - alert: ShortOfCPU
+        expr: avg_over_time(calltree_late_wakeups_ratio[2m]) >= 0.2
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.validator }} is kept from running {{ $value | humanizePercentage }} of the time"
 
       - alert: PeerSuspected
         expr: max by (ledger, peer) (calltree_peer_suspected) == 1
@@ -68,11 +103,11 @@ groups:
           summary: "One in a hundred trees rooted on {{ $labels.ledger }} takes over {{ $value | humanizeDuration }}"
 
       - alert: Overloaded
-        expr: max by (ledger) (rate(calltree_busy_total[1m])) > 1
+        expr: max by (ledger) (avg_over_time(calltree_overloaded_ratio[2m])) >= 0.3
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.ledger }} turns away {{ $value | humanize }} requests a second"
+          summary: "{{ $labels.ledger }} is offered more than it can serve on time"
 
       - alert: DiskFilling
         expr: calltree_disk_filling == 1 or predict_linear(calltree_disk_free_bytes[6h], 3 * 86400) < 0

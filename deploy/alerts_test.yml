@@ -16,3 +16,33 @@ tests:
           - {labels: '{alertname="ValidatorDown",instance="bad"}', value: 1}
           - {labels: '{alertname="BackupBehind",instance="bad"}', value: 1}
           - {labels: '{alertname="LinkDown",instance="bad"}', value: 1}
+
+  # A Prometheus that is shared often scrapes only twice a minute.
+  - interval: 30s
+    input_series:
+      - {series: 'calltree_since_block_seconds{ledger="good"}', values: 1x20}
+      - {series: 'calltree_since_block_seconds{ledger="bad"}', values: 0+30x20}
+      - {series: 'calltree_spare_seats{ledger="good",instance="cut-off"}', values: -4x20}
+      - {series: 'calltree_spare_seats{ledger="good"}', values: 1x20}
+      - {series: 'calltree_spare_seats{ledger="bad"}', values: 0x20}
+      - {series: 'calltree_sync_seconds{ledger="good"}', values: 0.002x17 0.05 0.002x2}
+      - {series: 'calltree_sync_seconds{ledger="bad"}', values: 0.05x20}
+      - {series: 'calltree_late_wakeups_ratio{ledger="good"}', values: 0.03x20}
+      - {series: 'calltree_late_wakeups_ratio{ledger="bad"}', values: 0.35x20}
+      - {series: 'calltree_overloaded_ratio{ledger="good"}', values: 0x20}
+      - {series: 'calltree_overloaded_ratio{ledger="bad"}', values: 1x20}
+      - {series: 'calltree_link_loss_ratio{ledger="good"}', values: 0.001x20}
+      - {series: 'calltree_link_loss_ratio{ledger="bad"}', values: 0.1x20}
+      - {series: 'calltree_link_relayed{ledger="good"}', values: 0x20}
+      - {series: 'calltree_link_relayed{ledger="bad"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, ledger) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="LedgerStalled",ledger="bad"}', value: 1}
+          - {labels: '{alertname="NoSpareSeat",ledger="bad"}', value: 1}
+          - {labels: '{alertname="DiskSlow",ledger="bad"}', value: 1}
+          - {labels: '{alertname="ShortOfCPU",ledger="bad"}', value: 1}
+          - {labels: '{alertname="Overloaded",ledger="bad"}', value: 1}
+          - {labels: '{alertname="LinkLossy",ledger="bad"}', value: 1}
+          - {labels: '{alertname="LinkRelayed",ledger="bad"}', value: 1}

@@ -2,6 +2,7 @@ package docs
 
 import (
 	"bytes"
+	"flag"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -44,13 +45,16 @@ var (
 	sourcePath = regexp.MustCompile("`((?:client|cmd|deploy|docs|examples|internal|receipt|tools)/[\\w./@-]+)`")
 )
 
-var manual = []string{"../*.md", "../docs/*.md", "../docs/design/*.md"}
+var (
+	manual = []string{"*.md", "docs/*.md", "docs/design/*.md"}
+	top    = flag.String("manual", "..", "the folder that has the README, such as an unpacked release")
+)
 
 // pages returns the text of each page outside its code blocks, by its path.
 func pages(t *testing.T, patterns ...string) map[string]string {
 	prose := map[string]string{}
 	for _, pattern := range patterns {
-		names, _ := filepath.Glob(pattern) // The pattern is well formed.
+		names, _ := filepath.Glob(filepath.Join(*top, pattern)) // The pattern is well formed.
 		for _, name := range names {
 			page, err := os.ReadFile(name)
 			if err != nil {
@@ -62,21 +66,30 @@ func pages(t *testing.T, patterns ...string) map[string]string {
 	return prose
 }
 
+func TestPagesLinkToFilesThatExist(t *testing.T) { filesExist(t, link, filepath.Dir) }
+
 func TestPagesNameFilesThatExist(t *testing.T) {
+	filesExist(t, sourcePath, func(string) string { return *top })
+}
+
+func filesExist(t *testing.T, pattern *regexp.Regexp, base func(page string) string) {
+	found := 0
 	for name, prose := range pages(t, manual...) {
-		for pattern, base := range map[*regexp.Regexp]string{link: filepath.Dir(name), sourcePath: ".."} {
-			for _, match := range pattern.FindAllStringSubmatch(prose, -1) {
-				if _, err := os.Stat(filepath.Join(base, match[1])); err != nil {
-					t.Errorf("%s: %v", name, err)
-				}
+		for _, match := range pattern.FindAllStringSubmatch(prose, -1) {
+			found++
+			if _, err := os.Stat(filepath.Join(base(name), match[1])); err != nil {
+				t.Errorf("%s: %v", name, err)
 			}
 		}
+	}
+	if found == 0 {
+		t.Errorf("no page in %s has a path", *top)
 	}
 }
 
 func TestPagesLinkToHeadingsThatExist(t *testing.T) {
 	anchors := map[string]bool{}
-	for name, prose := range pages(t, "../*.md", "../*/*.md", "../*/*/*.md") {
+	for name, prose := range pages(t, "*.md", "*/*.md", "*/*/*.md") {
 		for _, match := range heading.FindAllStringSubmatch(prose, -1) {
 			words := punctuation.ReplaceAllString(strings.ToLower(match[1]), "")
 			anchors[name+"#"+strings.ReplaceAll(words, " ", "-")] = true

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 
 	"harbourline.example/calltree/internal/durable"
 )
@@ -77,13 +76,8 @@ func ReadSecret(path, label string) ([]byte, error) {
 	if block == nil || block.Type != label {
 		return nil, fmt.Errorf("%s is not a PEM file that begins with -----BEGIN %s-----", path, label)
 	}
-	info, err := file.Stat()
-	if err != nil {
+	if err := CheckPrivate(path); err != nil {
 		return nil, err
-	}
-	// On Windows the mode says nothing about who may read a file.
-	if info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
-		return nil, fmt.Errorf("%s is open to other users; run: chmod 600 %[1]s", path)
 	}
 	return block.Bytes, nil
 }

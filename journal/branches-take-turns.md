@@ -57,3 +57,11 @@ Of 1,500 random trees, 564 fitted in every order and 818 in none. The other 118 
 - A tree that fits only against the order of its starts is now always rejected. Its author can swap the two starts.
 - Another tree's commit between two turns can still change which branch is short. That is a race between trees, and the order that results is a real one.
 - Each hold has 80 more bytes.
+
+## The rules in detail, as of 0.7.0
+
+| in a tree that takes turns, if | then |
+| --- | --- |
+| a branch reaches a balance after a later one, and the changes may not fit both in that order and in the order of the starts | the root runs the tree again within the same attempt and deadline, with a round for each turn. Many turns on a distant ledger need a longer deadline |
+| two changes reach a balance against the order of the starts, or a parent and a call that it has not awaited both change one | the tree commits if every change fits. It is not rejected before the root has run it again in that way |
+| a debit has waited in vain for other trees | it lets the later branches go first. The tree commits if they cover it, and is otherwise refused as `conflict` |

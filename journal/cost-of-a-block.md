@@ -115,3 +115,58 @@ These were only calculated.
 | The leader sends a witness that replaces the final exponentiation | Finding the witness takes more than two of them, on the critical path, and would save about 3% |
 | Karabina's compressed squaring, which fits one vector | The inversions that undo it cost about what it saves |
 | The links' authentication in place of signatures | Votes end in certificates that others are shown, and every validator must reach the same verdict on a clock reading |
+
+## A second pass
+
+Over four sites, at 300 deals a second and a gap of 40 ms, a profile of 356aa418 had no large item left. BLS took 25% of the validators' CPU time, messages 27%,
+executing and decoding blocks 15%, [the runtime](runtime.md#one-thread-until-it-is-busy) 13%, Ed25519 7% and the engine's log 6%. So we took many small things. Shares
+are of all validators' samples, in single profiles of 8 s on a busy machine. Other changes landed between those profiles, so trust the direction and not the digit.
+
+| change | what it gained by itself |
+| --- | --- |
+| Generated coders for peers' messages, behind the same inspection | decoding fell from 3.6% to 2.9%, and to 2.1% once there were fewer messages |
+| A batch of one, two or four Ed25519 signatures uses all eight lanes, and tables are read ahead | one signature takes 24 µs instead of 48, and two 29 instead of 52. Five or more take as long as before when warm |
+| The log writes the records of a step at once, after its votes have left | nothing clear: writes were 2.2%, and then 1.7% and 2.2%. It is kept because a vote no longer waits for its block's write |
+| The log is extended in pieces of 32 KiB. Linux had cached each megabyte as one unit, and went through all of it for each write and sync | writes fell from 2.2% to 1.5%, and syncs from 2.9% to 2.4% |
+| A leader adds a shortcut's shares up, and checks the sum in its block's batch | those joins fell from 5.6% to 2.1%, in a run in which half of the seats had the change |
+| The tower picks its factors as it loads them, and squares have formulas of their own | a Miller loop of four pairs takes 245 µs instead of 340, and a final exponentiation 240 instead of 350 |
+| Hashes and signatures share one pass for their square roots | one pass of 50 µs fewer, for up to three certificates |
+| The files of threads' waits stay open | not measured alone. Opening them was 0.5%, and 1.4% at 5 deals a second |
+
+Twins put the last three rows together at 7% of a follower, with an error of 3 points.
+
+**The whole missed its target**, which was 0.7 of f2e4e660. The table has three alternating pairs of runs of each kind, with these changes, the runtime's and the quieter
+routes. All 42 validators shared eight cores of a machine whose other cores were overloaded. Both commits were built without a profile, and with `pace.gap` fixed at 40 ms. The figure
+is the mean, over all validators, of the kernel's count of CPU time for 8 s, divided by the blocks executed.
+
+| ms for a block on one validator | f2e4e660 | now | ratio |
+| --- | --- | --- | --- |
+| data in memory | 6.22, 5.98, 6.15 | 4.66, 4.56, 4.54 | 0.74 to 0.76 |
+| a deal's p50 in those runs | 680, 646, 712 | 404, 410, 414 | |
+| data on a disk that other work kept busy, at a busier time | 7.1, 6.7, 7.0 | 6.0, 5.6, 6.1 | 0.83 to 0.88 |
+
+In the last row, the first two runs of the new commit also ran under `perf`, and the first had 40 clients where all others had one. Three of six runs of the new commit on that disk had a
+p99 of 3.8 to 6 s, and one validator reported syncs of 176 ms. None of six with data in memory did, so we blame the disk, but did not prove it. What remains is flat:
+
+| share of the validators' CPU time | |
+| --- | --- |
+| BLS, of which 13% is the batch that every validator must check for each block | 25% |
+| executing and decoding about 15 deals a block, with cold caches | 18% |
+| sockets and TLS | 11% |
+| the scheduler and its monitor, which is mostly the kernel's cost of sleeping and waking | 11% |
+| the logic of the engine and the block path | 11% |
+| Ed25519 | 7% |
+| the log | 4% |
+
+Cryptography and the deals alone are about 0.4 of what f2e4e660 took, so a half needs fewer certificates in a block, or fewer validators that wake for it.
+
+Three more alternating pairs, with data in memory, gave 15ae3932 4.98, 4.68 and 4.68 ms against f2e4e660's 6.20, 6.28 and 6.39. That is 0.73 to 0.80, so the target is still missed.
+
+**The tower.** A product of eight lanes takes 48 ns and a reduction 57, but copying lanes into place had been a quarter of a squaring. `weave` permutes each
+factor in a register, on a unit that the multiplier leaves idle. Since each lane can then follow a formula of its own, a cyclotomic square takes 8 products instead of 10, and
+a square in the Miller loop 16 instead of 24. We calculated that Karabina's squaring or Karatsuba's product would each save only 3 to 5% of a check.
+
+**A false sum** blames nobody. The leader joins those shares again with checks, and does so for that source for a minute. Our first version waited for the certified
+batches instead, which let one liar spoil a shortcut, and a test caught that.
+
+**Executing on the proposal was not built.** Without an undo, a leader that is lost between its proposal and the votes sends every seat back to its checkpoint, just when a site is down.

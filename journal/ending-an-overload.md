@@ -69,3 +69,7 @@ Most late deals begin in a surge's first two seconds, when the door takes its sa
 - The door cannot see a client's backlog, and a client cannot see the door's room. Each guesses from the time since the last refusal. A field for each would replace most of these rules.
 - With a little too little capacity, one root may shed while the others take their late load for a level one. That is what `ALittleTooLittle` misses.
 - On machines that are not busy, a root with under 2,500 calls in flight never refuses, and the others' drains take its queue for a delay.
+
+## Since then
+
+[Allowances](allowances.md) have replaced these rules.

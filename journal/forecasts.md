@@ -26,7 +26,7 @@ it did just what it would have done had it waited. This is strict two-phase lock
 
 A fault that is not marked depends on no guess, so it would also have arisen while the reader waited. The root cannot commit without the guessing ledger's vote, because of the shares in the tally.
 
-A guess is an ordinary waiter to wound-wait, so every cycle still has an older tree that waits for a younger holder. The writer keeps its place, and cannot starve.
+A guess is an ordinary waiter to wound-wait, so every cycle still has an older tree that waits for a younger holder. The writer keeps its place. It [once gave way, and could starve](bugs/tariff-change-refuses-its-readers.md).
 
 A faulty ledger can drop the mark and reject a tree that it takes part in, or add it and have that refused. It could do both before.
 

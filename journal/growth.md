@@ -73,3 +73,8 @@ What remains is the certificates of thin streams. A validator checks 290 to 450 
 validators' CPU. We meant to take a thin stream only in every few blocks. But `cash` has 35 of them, and a block already takes only about ten, so each is
 taken about every 120 ms. Halving the checks would add about 60 ms to each hop between regions, of which a deal has up to six, to save a tenth of the CPU.
 By that sum the p99 would lose more than the rate could gain, so it was not built.
+
+## The sizes in the manual
+
+The disk sizes in `docs/operating.md` are multiplied out from `calltree bench --rate 1000 --duration 100s --dir FOLDER`, as recorded in
+36a2727, with 30% added to history for the change log.

@@ -53,3 +53,12 @@ The judge's p99 with dawdlers is high because seat 0 gets the lead back while it
 We suppose that it is of the calls which the simulator's clients hand to that seat.
 
 The doublings used to be reset whenever seat 0 got the lead back. Now that the lead goes round only the seats that are well placed, that would have let changes go on for ever. A term without debt resets them instead.
+
+## The rules in detail, as of 0.7.0
+
+### A limping leader
+
+Each validator also measures how long it would hold a block up if it led, and tells the others. If for 2 s that is well over twice the
+median, it hands the lead over and declines it for at least 30 s. Its log and `calltree health` then name the cause, such as a slow disk,
+too little CPU, links that lose packets, or no link to another ledger. Only a minority can limp, so a trouble that all the seats share
+changes no leader. A leader goes by the losses that it sees itself, so it may stay if only its followers see them. `health` then names it.

@@ -68,3 +68,28 @@ A validator that missed some rotations knows none of the keys that could tell it
 the handovers that the other lacks before either is admitted. The same exchange lets a newcomer that has only the genesis be
 found, and tells a validator that was replaced while it was down to retire. It cannot help two ledgers that each replace
 all seven validators while cut off from each other, since neither has an address to dial.
+
+## The rules in detail, as of 0.7.0
+
+### Measuring a link
+
+| what | how it is found |
+| --- | --- |
+| the round trip | A ping holds a random number, so a peer can seem farther than it is, but not nearer. |
+| loss | Linux counts the packets that it had to send again. The count fades by half every 5 s. Other systems report no loss. |
+| whether it is up | A write that nothing follows for 1 s brings a ping, as does the first write on an idle link. The link is down while the answer is 200 ms and two round trips late. |
+| a wrong MTU | The first ping on a connection follows a full packet of padding, and so does one every 5 s between the seats of a ledger. A link that drops only large packets therefore falls silent. |
+
+[Monitoring](../docs/monitoring.md) lists the metrics.
+
+### Loss and short outages
+
+TCP waits at least 200 ms to send a lost packet again, and twice as long each further time. So it finds the end of an outage up to as late
+again as the outage has lasted, and then delivers all that has piled up. A validator shortens both waits.
+
+- From Linux 6.15, the first wait is a round trip and 50 ms, or 10 ms on a link that is losing packets.
+- After three timeouts in a row, it drops the connection with all that is in it. A peer that is only slow or frozen still acknowledges packets, and keeps its connection.
+- It dials a missing seat of its own ledger every 100 ms at first, and once a second after 20 s. When any link comes back, it dials the others at once.
+- While a lost link has no connection, it keeps only the messages of the last 200 ms and four round trips. A peer that returns asks for the blocks that it lacks.
+
+Through a SOCKS5 proxy, the system sees only the way to the proxy. A silent link is then dialled again after 7 s.

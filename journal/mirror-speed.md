@@ -58,3 +58,36 @@ On four crowded cores that also had the validators, `mirror --once` took 5.2 s (
 | fewer indexes | not tried. Each is a key, or serves the joins and the handling of a cut |
 | smaller transactions | the wrong way, for the reason above |
 | several connections | they cannot become visible together |
+
+## After the mirror learned to name splits
+
+It then wrote an indexed row for each part of a deal, and its lag at 10,000 deals a second went from 1.4 s to 2.2. `mirror --once` took the same 30,000 deals into PostgreSQL 15 on eight shared cores, and the server logged each statement's time.
+
+| ms in the server, in each run | the table `parts` | reading arrays and planning | all |
+| --- | --- | --- | --- |
+| before | 239, 277 | 612, 741 | 2,651, 2,933 |
+| one row for the parts of a deal | 82 | 743 | 2,764 |
+| and plans that ignore the values | 88, 102 | 538, 545 | 2,271, 2,594 |
+
+The whole is too noisy to show the first change by itself. We had guessed that planning was most of the second column, but reading JSON is.
+
+### JSON is read row by row
+
+The arrays of arguments, results and records were of `jsonb`, which PostgreSQL reads while it binds a statement, and it keeps what it allocates for each value until the end. They are now of `text`, and are cast in the
+statement. `mirror --once` took the same 32,000 deals into PostgreSQL 15 on eight cores, in turn.
+
+| ms in the server, in each run | binding `deals` and `records` | all |
+| --- | --- | --- |
+| arrays of `jsonb` | 571, 652 | 2,537, 2,442 |
+| arrays of `text` | about 70 and 55 | 2,237, 1,977 |
+| and no search of an empty table of unindexed rows | about 60 | 2,094. Within the noise, so not kept |
+
+`tools/mirror.sh 10000 12 auditor`, without its last comparison of the tables, then ran three times alternately on one 32-core machine. Neither commit was built by the compiler's profile.
+
+| | f2e4e660 | bc59d041 |
+| --- | --- | --- |
+| the lag: a run's median, s | 3.48, 0.84, 1.60 | 1.28, 1.53, 1.19 |
+| and its worst | 5.68, 1.17, 2.73 | 1.66, 2.10, 1.56 |
+| the mirror's CPU for a deal, µs | 63, 72, 67 | 90, 93, 93 |
+
+No gap in the lag shows, though f2e4e660's runs vary widely. The mirror's own process takes 39% more CPU than it did, which we have not looked into.

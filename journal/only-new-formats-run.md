@@ -13,7 +13,7 @@ that undoes a revocation, a Go record that loses a field, and a rejected tree th
 | Convert at the first new block, as formats 1 to 3 do | Readings have had one domain since format 4, so a lying leader could raise the format, and old seats would certify something else |
 | Refuse to start while a seat or a peer runs an old format | One liar's hello would stop every restart |
 | Have the switch wait for old peers | Accepting a cut needs the switch, so one old peer would keep a cut ledger closed |
-| Hold back an old ledger's deliveries that carry calls | Decisions come in the same stream, so the trees in flight would not end |
+| Hold back an old ledger's deliveries that carry calls, until its switch | Decisions come in the same stream, so the trees in flight would not end. The tests of upgrades hung on this |
 | Have a ledger in format 6 take no calls while any peer is older | A rolling upgrade would become an outage, even for calls that never leave the ledger, and even for a peer that is gone |
 
 ## What was chosen
@@ -24,6 +24,9 @@ and a leader of the earlier release is followed as before. A call is turned away
 
 That alone left a hole, which the design had missed: an old ledger still ran every call that a peer sent it. So format 7 has one rule of execution. It makes no call to a ledger that
 it knows to be below format 6, and takes none from one.
+
+A peer in format 6 has no such rule. So the old ledger's validators drop a delivery that has a call, until the switch or until that tree's lease has ended. The call then runs, but no
+root can commit it, and the decisions behind it arrive. Every validator drops it, so none blames the leader. `View.HoldsBack` says so.
 
 The command lost its code for running format 4: proposals of one change each with a file of those that remained, and the notes about what an old format does not count.
 
@@ -36,8 +39,6 @@ The command lost its code for running format 4: proposals of one change each wit
 
 ## What is left
 
-- A peer in format 6, or on an earlier release, can still call a ledger that waits for its switch. `health` fails for as long as it waits.
-  Both ways to stop that are among the options above. `TestALedgerThatMustSwitchRunsNoCallOfAPeerInFormatSix` is expected to fail.
 - A lying leader can order what honest ones would not. For a proposal it needs a quorum's approvals of something that this release's command does not draft.
 - A tree that began in format 5, and is still in flight when its root is cut, [waits for ledgers that were expelled long before](bugs/cut-beside-format-5-locks-past-switch.md).
 - An old ledger that passes the refusal on does not know its cause, and reports it as a failure that its sender cannot know of. The code is `unavailable` all the same.

@@ -77,3 +77,27 @@ The share of two thirds was chosen on one scenario. A load with one source, or w
 If blocks become too frequent, contention widens the gap and both bounds with it. A ledger with thin streams goes by the clock as before.
 
 One thread for each follower's Go code takes 6% less CPU, but gave 408, 637 and 885 against about 370, 500 and 650 here, so it is not used.
+
+## The rules in detail, as of 0.7.0
+
+Each validator measures how long its threads wait for a core, which only Linux reports. They all go by the third highest of those figures,
+which two liars cannot move. A distant ledger with seats away goes by the slowest seat that its quorum still needs, and does so until they
+have been back for 5 s. The gap is 16 ms where cores are idle. On busy machines it grows until about a third of the CPU is idle, up to
+70 ms, or up to 210 ms if blocks are slow to be certified.
+
+A ledger that regularly gets input from other ledgers opens a block as soon as most of that has arrived, even if that is somewhat early or
+late. Ledgers that feed each other thus fall into a rhythm in which each block opens just after its input has come.
+
+| load | on idle machines, blocks are |
+| --- | --- |
+| a few deals a second | opened as soon as a tree needs one, or 6 ms after the last |
+| light, with under 2 KiB from other ledgers in a block | up to 36 ms apart, since a further block would save few trees any time |
+| heavier | 6 to 24 ms apart |
+
+Within a block, submitters take turns and get about equal bytes.
+
+### Bandwidth
+
+A leader sends each block to six others, so its uplink needs six times what the ledger takes in. It learns how much it can send in about one
+gap, and puts no more than that in a block. A burst therefore waits in the validators' pools of requests, and votes never queue behind it
+for long.

@@ -109,3 +109,44 @@ of it, undo one doubling. One that has proposed a forgery sits out for good. Whe
 
 Between distant validators, the last two also wait until no seat has fallen behind or come back for 30 s.
 The last waits as long after a leader has failed.
+
+## The rules in detail, as of 0.7.0
+
+### The timeout
+
+The timeout is 120 ms, plus three gaps between blocks, three times the work of a block, six round trips and six syncs. So it stretches by
+itself on busy machines, slow disks and long links. It is not learnt from how long votes take, because the leader gathers the votes and
+could draw that out. It doubles with each change of leader, and each final block undoes one doubling. A larger ledger doubles it only three
+times for each f + 1 changes, so ten liars in a row among 31 seats cost about 20 timeouts.
+
+At half of the timeout, a validator **nudges** the others. They send it their votes and certificates directly, which repairs lost messages
+and bypasses a leader that keeps certificates to itself. A busy, distant ledger acts sooner if the leader and every seat at its site fall
+silent together.
+
+### Steady seats
+
+A seat **lapses** when it is absent, or when its vote is 100 ms later than its distance and the gap explain. It is **steady** again once it has been
+on time for 2 s, and for twice as long after each relapse, up to 32 s. Until then its votes count, but it is given the lead only if no steady
+seat is as well placed, and the round trip on which all waits rest leaves it out. So a site that comes and goes is treated as one that stays
+away, and a seat on a lossy link does not get the lead back.
+
+### Where the leader is
+
+Each validator tells the others its round trips to every seat and to the other ledgers. A seat's cost is its mean round trip to the nearest
+quorum, plus its distance to the other ledgers. One seat is **better placed** than another if it costs less by an eighth and by 8 ms, and
+three other seats find it clearly nearer. A liar can make its pings slower but not quicker, so it cannot gain the lead by what it says.
+
+The lead goes to a best placed seat that is up and keeping up. A seat that loses the lead sits out for 2 s, and for twice as long each time
+after that. One that has proposed a forgery sits out for good. A seat that is [abstaining](../docs/design/ordering.md#restarts) is not chosen. A leader that cannot
+reach the seats which carry another ledger's batches resigns in any format, and from format 7 it is passed over for as long as that lasts.
+
+The validators of a new ledger answer calls at once, but say that they are ready only when the first leader is well placed, or after 4 s.
+
+### A planned change
+
+A leader hands over when it is stopped or told to step down, when it limps, or when another seat is better placed. Among seats that are
+about equal, it gives way to seat 0, or to one whose host leads fewer ledgers.
+
+It first makes sure that its heir answers. It then stops proposing, and tells everyone the heir's term and its own last slot. No slot is
+skipped, so the ledger pauses for only one block. Meanwhile the validators pass waiting requests to the heir, and name it to other ledgers
+and to clients.

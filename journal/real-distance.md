@@ -64,7 +64,7 @@ One Frankfurt machine lost a fifth of its time, and every quorum needed it. The 
 | 150,000 calls were in flight | The door went on taking calls at the rate that had once fitted |
 | The audit reported 954 stale reads | We took these for real. But the network ran version 1 of the contracts, and with no final state the audit expected version 2's keys. So on all these runs, reading back a declaration or a policy checked nothing. The script now founds version 2 |
 
-With those fixed, c62c5ae0 gave [the figures in the manual](../docs/performance.md#four-sites) on the same machines.
+With those fixed, c62c5ae0 gave [the figures in the manual](#the-figures-that-the-manual-gave-for-these-machines) on the same machines.
 
 ## The other sites, and the cause of the collapse
 
@@ -100,7 +100,7 @@ Three alternating pairs of 50 s ran without London. One Virginian machine's six 
 
 The hosts happened to take more time in the first two runs of the old code. In the third pair they took about the same.
 
-That raises the bar, and does not remove it. In one of [four later runs](../docs/performance.md#four-sites), a Frankfurt machine took five times as long as its neighbour to execute a block, and was 7 s behind before London went.
+That raises the bar, and does not remove it. In one of [four later runs](#the-figures-that-the-manual-gave-for-these-machines), a Frankfurt machine took five times as long as its neighbour to execute a block, and was 7 s behind before London went.
 The ledgers stood still until it had caught up. With a gap of 70 ms they then carried about 6,500 deals a second, and about 4,500 once a Virginian machine was as slow. The door refused the rest, but what it took was late.
 
 ## Six machines of two cores
@@ -114,3 +114,14 @@ Three runs of 7d7bad76 for a minute, from a cold start, had a p99 of 746, 494 an
 A full pool dropped a record without wiping it, and an ended tree still leads to the next one. So an old trial could hold a long chain. Pools now wipe every record. We found that by reading, and a second long run, of 13b746c0, kept `cash` under 580 MB.
 The first run, of 138bf541 on set B, had a p50 of 0.69 s and a p99 of 1.11 s.
 Each thread also has pools of its own, of 8,192 records of each kind, which may explain up to half of it.
+
+## The figures that the manual gave for these machines
+
+One run of 13b746c0 lasted 30 minutes, with a p50 of 0.50 s and a p99 of 0.97 s. 55 of its seconds had a p99 over 1 s, and the worst had 2.2 s. In these runs of 2a57dfd2, one site was silent for a minute.
+
+| silent | a usual second's p99 without it | the worst second as it goes | under 1 s after its return | refused |
+| --- | --- | --- | --- | --- |
+| London | 1.1 s | 1.6 s | 4 s | none |
+| London | 1.0 s | 3.2 s | 7 s | none |
+| London, while two other machines lost half their time to their hosts | over 10 s | over 10 s | 34 s | a quarter |
+| Frankfurt, while all the hosts were busy | 1.3 s | 2.5 s | 18 s | none |

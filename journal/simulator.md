@@ -243,3 +243,19 @@ e3a882a, in 862 s, with these totals:
 | validators' power cuts; lost disks | 72,960; 11,710 |
 
 [Its false alarms](bugs/simulator.md) are listed separately.
+
+## The soak of 356aa418
+
+It ran for 66 minutes on the cores that other work left idle, and was stopped unfinished.
+
+| search | how far it came | what it found |
+| --- | --- | --- |
+| costly inputs | all six passed | |
+| any five validators | 1,000 seeds | seven in which [the lead returned to a slow disk](bugs/slow-first-seat-gets-lead-back.md) |
+| batches | it failed within 2,000 seeds | a goroutine that outlived its run |
+| cuts | unfinished | [seed 591](bugs/split-omits-a-ledger-after-expiry.md). A later run failed on 300309, where a ledger guessed an abort while it had expelled the participant that had applied the deal. A guess asks no expelled ledger, and the root named the split, so the judge now allows that one case |
+| disasters | about 260 seeds | [953](bugs/keep-skips-cut-beside-cut-history.md); 865; and [745](bugs/recover-refuses-its-cut-after-two-restores.md). Seventeen timed out while the search had almost no CPU. Those and 865 pass on the later code |
+| whole validators | the part with delegates passed | |
+| ledgers, and ordering | no part ended | no failure so far |
+
+Side by side with a thread for each core, the searches took 50 GB. Each now gets an eighth of the cores.

@@ -44,3 +44,9 @@ a lost one, and the storage may lose no block. A seed takes about 7 s of CPU, si
 | `/health` did not say why a running ledger stood still once its backup had shown a cut | it says so |
 | a cut that was drafted from before the ledger's own latest cut did not stop it, though it named that cut among its earlier ones | it does |
 | a backup did not stop a ledger that had changed a seat since it was put back | [it shows the handover at which they parted](bugs/backup-misses-put-back-that-changed-a-seat.md) |
+
+## What counts as another history
+
+`recover` compares every folder, backup and receipt. They must all lie on one history, apart from empty blocks, and blocks that this history's
+own cuts have given up. A receipt beyond the last block counts as another history if its time is earlier than that block's, and otherwise as
+a missing block. A history's name stands for the last block of one source, which is why operators may see different names.

@@ -65,3 +65,9 @@ A ledger with no backup waits for nobody, since one missing ledger must not hold
 
 A ledger that is put back confirms calls until a witness speaks, if it has no backup or its witnesses lack the lost blocks. A liar that claims a backup and never answers can make a lone ledger's blackout need its operators.
 A client that only follows history shows nothing, though its cursor fails. A certificate whose height the archive has pruned is compared only by time.
+
+## What each witness keeps
+
+Besides its latest certificate, a client, a seat or an observer keeps the handovers that it knows. A backup has the last block that was
+shipped in each epoch, from its shipper's own on. Before format 7, one new block made a stale folder sound again, and it now takes about a
+dozen.

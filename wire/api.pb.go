@@ -146,8 +146,12 @@ type HealthResponse struct {
 	Unlinked []string `protobuf:"bytes,170,rep,name=unlinked,proto3" json:"unlinked,omitempty"`
 	// Below format 6, the validators and observers, by name, whose backups are not known to be of this validator's history.
 	UnprovedBackups []string `protobuf:"bytes,214,rep,name=unproved_backups,json=unprovedBackups,proto3" json:"unproved_backups,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What it has lately measured of its own machine.
+	Vitals *Vitals `protobuf:"bytes,340,opt,name=vitals,proto3" json:"vitals,omitempty"`
+	// Its links to the other seats of its ledger, and those to other ledgers that are relayed or lose packets.
+	Links         []*LinkStatus `protobuf:"bytes,320,rep,name=links,proto3" json:"links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HealthResponse) Reset() {
@@ -425,6 +429,173 @@ func (x *HealthResponse) GetUnprovedBackups() []string {
 	return nil
 }
 
+func (x *HealthResponse) GetVitals() *Vitals {
+	if x != nil {
+		return x.Vitals
+	}
+	return nil
+}
+
+func (x *HealthResponse) GetLinks() []*LinkStatus {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+// LinkStatus is what a validator has measured of its link to another.
+type LinkStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	To     string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// The direct link is connected, and no answer on it is overdue.
+	Up bool `protobuf:"varint,3,opt,name=up,proto3" json:"up,omitempty"`
+	// Of the way that messages take, or 0 if none has been measured.
+	RoundTripUs int64 `protobuf:"varint,4,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	// The share of its packets on the direct link that have lately had to be sent again. Only Linux tells this.
+	LossPermille uint32 `protobuf:"varint,5,opt,name=loss_permille,json=lossPermille,proto3" json:"loss_permille,omitempty"`
+	// The validator that relays its messages, or nothing if they go directly.
+	Via           string `protobuf:"bytes,6,opt,name=via,proto3" json:"via,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkStatus) Reset() {
+	*x = LinkStatus{}
+	mi := &file_calltree_v1_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkStatus) ProtoMessage() {}
+
+func (x *LinkStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
+func (*LinkStatus) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LinkStatus) GetLedger() string {
+	if x != nil {
+		return x.Ledger
+	}
+	return ""
+}
+
+func (x *LinkStatus) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *LinkStatus) GetUp() bool {
+	if x != nil {
+		return x.Up
+	}
+	return false
+}
+
+func (x *LinkStatus) GetRoundTripUs() int64 {
+	if x != nil {
+		return x.RoundTripUs
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetLossPermille() uint32 {
+	if x != nil {
+		return x.LossPermille
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
+}
+
+// Vitals cover about the last 10 s.
+type Vitals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long a write to its log has waited for the disk throughout the last few blocks, or 0 if its engine does not say.
+	SyncUs uint32 `protobuf:"varint,1,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`
+	// The share of its timers that ran over 3 ms late.
+	LatePercent uint32 `protobuf:"varint,2,opt,name=late_percent,json=latePercent,proto3" json:"late_percent,omitempty"`
+	// The share of the time in which it had more requests than it could serve on time.
+	OverloadedPercent uint32 `protobuf:"varint,3,opt,name=overloaded_percent,json=overloadedPercent,proto3" json:"overloaded_percent,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Vitals) Reset() {
+	*x = Vitals{}
+	mi := &file_calltree_v1_api_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vitals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vitals) ProtoMessage() {}
+
+func (x *Vitals) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vitals.ProtoReflect.Descriptor instead.
+func (*Vitals) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Vitals) GetSyncUs() uint32 {
+	if x != nil {
+		return x.SyncUs
+	}
+	return 0
+}
+
+func (x *Vitals) GetLatePercent() uint32 {
+	if x != nil {
+		return x.LatePercent
+	}
+	return 0
+}
+
+func (x *Vitals) GetOverloadedPercent() uint32 {
+	if x != nil {
+		return x.OverloadedPercent
+	}
+	return 0
+}
+
 type HandoversRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest epoch that the client knows.
@@ -439,7 +610,7 @@ type HandoversRequest struct {
 
 func (x *HandoversRequest) Reset() {
 	*x = HandoversRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[2]
+	mi := &file_calltree_v1_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +622,7 @@ func (x *HandoversRequest) String() string {
 func (*HandoversRequest) ProtoMessage() {}
 
 func (x *HandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[2]
+	mi := &file_calltree_v1_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +635,7 @@ func (x *HandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoversRequest.ProtoReflect.Descriptor instead.
 func (*HandoversRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HandoversRequest) GetEpoch() uint64 {
@@ -498,7 +669,7 @@ type HandoversResponse struct {
 
 func (x *HandoversResponse) Reset() {
 	*x = HandoversResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[3]
+	mi := &file_calltree_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +681,7 @@ func (x *HandoversResponse) String() string {
 func (*HandoversResponse) ProtoMessage() {}
 
 func (x *HandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[3]
+	mi := &file_calltree_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +694,7 @@ func (x *HandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoversResponse.ProtoReflect.Descriptor instead.
 func (*HandoversResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HandoversResponse) GetHandovers() []*Certificate {
@@ -549,14 +720,19 @@ type SubmitRequest struct {
 	// The number of the ledger's latest cut that the client has accepted. The request fails if the ledger's latest is another.
 	Cuts uint32 `protobuf:"varint,7,opt,name=cuts,proto3" json:"cuts,omitempty"`
 	// That cut's digest, which tells it from a rival.
-	Cut           []byte `protobuf:"bytes,8,opt,name=cut,proto3" json:"cut,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cut []byte `protobuf:"bytes,8,opt,name=cut,proto3" json:"cut,omitempty"`
+	// Only in the first request of a session: the client keeps to its Allowances, and reports its Backlogs.
+	Allowances bool       `protobuf:"varint,9,opt,name=allowances,proto3" json:"allowances,omitempty"`
+	Backlogs   []*Backlog `protobuf:"bytes,10,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
+	// Only in the first request of a session: the client waits for as long as an Update's heartbeat_ms says.
+	SlowHeartbeats bool `protobuf:"varint,440,opt,name=slow_heartbeats,json=slowHeartbeats,proto3" json:"slow_heartbeats,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[4]
+	mi := &file_calltree_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +744,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[4]
+	mi := &file_calltree_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +757,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitRequest) GetItems() []*Item {
@@ -640,6 +816,143 @@ func (x *SubmitRequest) GetCut() []byte {
 	return nil
 }
 
+func (x *SubmitRequest) GetAllowances() bool {
+	if x != nil {
+		return x.Allowances
+	}
+	return false
+}
+
+func (x *SubmitRequest) GetBacklogs() []*Backlog {
+	if x != nil {
+		return x.Backlogs
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetSlowHeartbeats() bool {
+	if x != nil {
+		return x.SlowHeartbeats
+	}
+	return false
+}
+
+// Backlog is about the calls of a submitter that wait in the client for room. While some do, it is sent ten times a second.
+type Backlog struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Submitter string                 `protobuf:"bytes,1,opt,name=submitter,proto3" json:"submitter,omitempty"`
+	// How long the oldest has waited.
+	WaitedMs uint32 `protobuf:"varint,2,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// How many more calls have been made than were sent, since the last Backlog. Those that were refused unsent count too.
+	Kept          int32 `protobuf:"zigzag32,3,opt,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_calltree_v1_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Backlog) GetSubmitter() string {
+	if x != nil {
+		return x.Submitter
+	}
+	return ""
+}
+
+func (x *Backlog) GetWaitedMs() uint32 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *Backlog) GetKept() int32 {
+	if x != nil {
+		return x.Kept
+	}
+	return 0
+}
+
+// Allowance is how many undecided calls of a submitter the session may have. Further ones are better kept back unsigned.
+type Allowance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Submitter     string                 `protobuf:"bytes,1,opt,name=submitter,proto3" json:"submitter,omitempty"`
+	Calls         uint32                 `protobuf:"varint,2,opt,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Allowance) Reset() {
+	*x = Allowance{}
+	mi := &file_calltree_v1_api_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Allowance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Allowance) ProtoMessage() {}
+
+func (x *Allowance) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
+func (*Allowance) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Allowance) GetSubmitter() string {
+	if x != nil {
+		return x.Submitter
+	}
+	return ""
+}
+
+func (x *Allowance) GetCalls() uint32 {
+	if x != nil {
+		return x.Calls
+	}
+	return 0
+}
+
 // Item is one signed request. Sending it again, to any validator, is always safe.
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -657,7 +970,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_calltree_v1_api_proto_msgTypes[5]
+	mi := &file_calltree_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +982,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[5]
+	mi := &file_calltree_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +995,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Item) GetTag() uint64 {
@@ -765,14 +1078,19 @@ type Update struct {
 	Acknowledgements []*Acknowledgement `protobuf:"bytes,8,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
 	// In a session: how long ago this validator last had a certified block. While requests wait, over two seconds means that the
 	// ledger has stopped, and that new calls are better kept back.
-	BlockAgeMs    uint32 `protobuf:"varint,20,opt,name=block_age_ms,json=blockAgeMs,proto3" json:"block_age_ms,omitempty"`
+	BlockAgeMs uint32 `protobuf:"varint,20,opt,name=block_age_ms,json=blockAgeMs,proto3" json:"block_age_ms,omitempty"`
+	// For each submitter that has had an undecided call in the session since the last update.
+	Allowances []*Allowance `protobuf:"bytes,9,rep,name=allowances,proto3" json:"allowances,omitempty"`
+	// In a session that takes slow heartbeats: the longest that it will be quiet while it owes an answer, until the next update
+	// says otherwise. Zero is 100 ms, and the most is 500.
+	HeartbeatMs   uint32 `protobuf:"varint,440,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_calltree_v1_api_proto_msgTypes[6]
+	mi := &file_calltree_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +1102,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[6]
+	mi := &file_calltree_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +1115,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Update) GetExcerpts() []*Excerpt {
@@ -863,6 +1181,20 @@ func (x *Update) GetBlockAgeMs() uint32 {
 	return 0
 }
 
+func (x *Update) GetAllowances() []*Allowance {
+	if x != nil {
+		return x.Allowances
+	}
+	return nil
+}
+
+func (x *Update) GetHeartbeatMs() uint32 {
+	if x != nil {
+		return x.HeartbeatMs
+	}
+	return 0
+}
+
 // Acknowledgement is the head of a participant's stream to this ledger, passed on as it arrived. It may be a forgery.
 type Acknowledgement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -875,7 +1207,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_calltree_v1_api_proto_msgTypes[7]
+	mi := &file_calltree_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1219,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[7]
+	mi := &file_calltree_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1232,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Acknowledgement) GetLedger() string {
@@ -941,7 +1273,7 @@ type Excerpt struct {
 
 func (x *Excerpt) Reset() {
 	*x = Excerpt{}
-	mi := &file_calltree_v1_api_proto_msgTypes[8]
+	mi := &file_calltree_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1285,7 @@ func (x *Excerpt) String() string {
 func (*Excerpt) ProtoMessage() {}
 
 func (x *Excerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[8]
+	mi := &file_calltree_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1298,7 @@ func (x *Excerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excerpt.ProtoReflect.Descriptor instead.
 func (*Excerpt) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Excerpt) GetHandovers() []*Certificate {
@@ -1017,7 +1349,7 @@ type SharedPath struct {
 
 func (x *SharedPath) Reset() {
 	*x = SharedPath{}
-	mi := &file_calltree_v1_api_proto_msgTypes[9]
+	mi := &file_calltree_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1361,7 @@ func (x *SharedPath) String() string {
 func (*SharedPath) ProtoMessage() {}
 
 func (x *SharedPath) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[9]
+	mi := &file_calltree_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1374,7 @@ func (x *SharedPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedPath.ProtoReflect.Descriptor instead.
 func (*SharedPath) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SharedPath) GetDepth() uint32 {
@@ -1071,14 +1403,16 @@ type Decline struct {
 	// For busy: the cause is this validator's own disk, and not the ledger's load, so another validator may take the call at once.
 	TryAnother bool `protobuf:"varint,5,opt,name=try_another,json=tryAnother,proto3" json:"try_another,omitempty"`
 	// For unauthorized: a delegate's key is known, and does not cover the call. A key's scope never changes.
-	OutOfScope    bool `protobuf:"varint,16,opt,name=out_of_scope,json=outOfScope,proto3" json:"out_of_scope,omitempty"`
+	OutOfScope bool `protobuf:"varint,16,opt,name=out_of_scope,json=outOfScope,proto3" json:"out_of_scope,omitempty"`
+	// For a call or query that is unauthorized: the last block that this validator had. A later one may have added the key.
+	Height        uint64 `protobuf:"varint,17,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_calltree_v1_api_proto_msgTypes[10]
+	mi := &file_calltree_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1424,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[10]
+	mi := &file_calltree_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1437,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Decline) GetTag() uint64 {
@@ -1148,6 +1482,13 @@ func (x *Decline) GetOutOfScope() bool {
 	return false
 }
 
+func (x *Decline) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 // Permit shows who is asking, for the methods that are not ordered.
 type Permit struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1166,7 +1507,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_calltree_v1_api_proto_msgTypes[11]
+	mi := &file_calltree_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1519,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[11]
+	mi := &file_calltree_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1532,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Permit) GetVersion() uint32 {
@@ -1246,7 +1587,7 @@ type SignedPermit struct {
 
 func (x *SignedPermit) Reset() {
 	*x = SignedPermit{}
-	mi := &file_calltree_v1_api_proto_msgTypes[12]
+	mi := &file_calltree_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1599,7 @@ func (x *SignedPermit) String() string {
 func (*SignedPermit) ProtoMessage() {}
 
 func (x *SignedPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[12]
+	mi := &file_calltree_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1612,7 @@ func (x *SignedPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedPermit.ProtoReflect.Descriptor instead.
 func (*SignedPermit) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SignedPermit) GetPermit() []byte {
@@ -1323,7 +1664,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[13]
+	mi := &file_calltree_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1676,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[13]
+	mi := &file_calltree_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1689,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HistoryRequest) GetPermit() *SignedPermit {
@@ -1460,7 +1801,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_calltree_v1_api_proto_msgTypes[14]
+	mi := &file_calltree_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1813,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[14]
+	mi := &file_calltree_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1826,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Position) GetHeight() uint64 {
@@ -1525,7 +1866,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[15]
+	mi := &file_calltree_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1878,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[15]
+	mi := &file_calltree_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1891,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HistoryResponse) GetExcerpts() []*Excerpt {
@@ -1629,7 +1970,7 @@ type PostingsRequest struct {
 
 func (x *PostingsRequest) Reset() {
 	*x = PostingsRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[16]
+	mi := &file_calltree_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1982,7 @@ func (x *PostingsRequest) String() string {
 func (*PostingsRequest) ProtoMessage() {}
 
 func (x *PostingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[16]
+	mi := &file_calltree_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1995,7 @@ func (x *PostingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingsRequest.ProtoReflect.Descriptor instead.
 func (*PostingsRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PostingsRequest) GetPermit() *SignedPermit {
@@ -1725,7 +2066,7 @@ type PostingsResponse struct {
 
 func (x *PostingsResponse) Reset() {
 	*x = PostingsResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[17]
+	mi := &file_calltree_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +2078,7 @@ func (x *PostingsResponse) String() string {
 func (*PostingsResponse) ProtoMessage() {}
 
 func (x *PostingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[17]
+	mi := &file_calltree_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +2091,7 @@ func (x *PostingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostingsResponse.ProtoReflect.Descriptor instead.
 func (*PostingsResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PostingsResponse) GetExcerpts() []*Excerpt {
@@ -1788,7 +2129,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	mi := &file_calltree_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +2141,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	mi := &file_calltree_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +2154,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangesRequest) GetPermit() *SignedPermit {
@@ -1890,7 +2231,7 @@ type ChangesResponse struct {
 
 func (x *ChangesResponse) Reset() {
 	*x = ChangesResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[19]
+	mi := &file_calltree_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2243,7 @@ func (x *ChangesResponse) String() string {
 func (*ChangesResponse) ProtoMessage() {}
 
 func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[19]
+	mi := &file_calltree_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2256,7 @@ func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
 func (*ChangesResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangesResponse) GetPage() []byte {
@@ -1968,7 +2309,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_calltree_v1_api_proto_msgTypes[20]
+	mi := &file_calltree_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2321,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[20]
+	mi := &file_calltree_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2334,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangePage) GetBlocks() []*ChangedBlock {
@@ -2032,7 +2373,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[21]
+	mi := &file_calltree_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2385,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[21]
+	mi := &file_calltree_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2398,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LocateRequest) GetPermit() *SignedPermit {
@@ -2100,7 +2441,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[22]
+	mi := &file_calltree_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2453,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[22]
+	mi := &file_calltree_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2466,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LocateResponse) GetExcerpts() []*Excerpt {
@@ -2151,7 +2492,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[23]
+	mi := &file_calltree_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2504,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[23]
+	mi := &file_calltree_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2517,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *InspectRequest) GetPermit() *SignedPermit {
@@ -2196,7 +2537,7 @@ type SourceRequest struct {
 
 func (x *SourceRequest) Reset() {
 	*x = SourceRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[24]
+	mi := &file_calltree_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2549,7 @@ func (x *SourceRequest) String() string {
 func (*SourceRequest) ProtoMessage() {}
 
 func (x *SourceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[24]
+	mi := &file_calltree_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2562,7 @@ func (x *SourceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceRequest.ProtoReflect.Descriptor instead.
 func (*SourceRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SourceRequest) GetPermit() *SignedPermit {
@@ -2251,7 +2592,7 @@ type SourceResponse struct {
 
 func (x *SourceResponse) Reset() {
 	*x = SourceResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[25]
+	mi := &file_calltree_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2604,7 @@ func (x *SourceResponse) String() string {
 func (*SourceResponse) ProtoMessage() {}
 
 func (x *SourceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[25]
+	mi := &file_calltree_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2617,7 @@ func (x *SourceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceResponse.ProtoReflect.Descriptor instead.
 func (*SourceResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SourceResponse) GetVersion() uint32 {
@@ -2309,7 +2650,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[26]
+	mi := &file_calltree_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2662,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[26]
+	mi := &file_calltree_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2675,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HoldsRequest) GetPermit() *SignedPermit {
@@ -2375,7 +2716,7 @@ type HoldsResponse struct {
 
 func (x *HoldsResponse) Reset() {
 	*x = HoldsResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[27]
+	mi := &file_calltree_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2728,7 @@ func (x *HoldsResponse) String() string {
 func (*HoldsResponse) ProtoMessage() {}
 
 func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[27]
+	mi := &file_calltree_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2741,7 @@ func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
 func (*HoldsResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HoldsResponse) GetHolds() []*HoldDetail {
@@ -2419,7 +2760,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[28]
+	mi := &file_calltree_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2772,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[28]
+	mi := &file_calltree_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2785,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExportRequest) GetPermit() *SignedPermit {
@@ -2464,7 +2805,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[29]
+	mi := &file_calltree_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2817,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[29]
+	mi := &file_calltree_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2830,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExportResponse) GetEntries() []*StateEntry {
@@ -2509,7 +2850,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[30]
+	mi := &file_calltree_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2862,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[30]
+	mi := &file_calltree_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2875,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SurveyRequest) GetPermit() *SignedPermit {
@@ -2558,7 +2899,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x19calltree/v1/changes.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\x1a\x18calltree/v1/survey.proto\x1a\x19calltree/v1/witness.proto\"`\n" +
 	"\rHealthRequest\x123\n" +
 	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\x12\x1a\n" +
-	"\bproposal\x18\x02 \x01(\fR\bproposal\"\xc1\b\n" +
+	"\bproposal\x18\x02 \x01(\fR\bproposal\"\x9f\t\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -2596,14 +2937,28 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x05unmet\x18P \x03(\tR\x05unmet\x12\x1c\n" +
 	"\tno_backup\x18\x82\x01 \x01(\bR\bnoBackup\x12\x1b\n" +
 	"\bunlinked\x18\xaa\x01 \x03(\tR\bunlinked\x12*\n" +
-	"\x10unproved_backups\x18\xd6\x01 \x03(\tR\x0funprovedBackups\"\\\n" +
+	"\x10unproved_backups\x18\xd6\x01 \x03(\tR\x0funprovedBackups\x12,\n" +
+	"\x06vitals\x18\xd4\x02 \x01(\v2\x13.calltree.v1.VitalsR\x06vitals\x12.\n" +
+	"\x05links\x18\xc0\x02 \x03(\v2\x17.calltree.v1.LinkStatusR\x05links\"\x9f\x01\n" +
+	"\n" +
+	"LinkStatus\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x0e\n" +
+	"\x02up\x18\x03 \x01(\bR\x02up\x12\"\n" +
+	"\rround_trip_us\x18\x04 \x01(\x03R\vroundTripUs\x12#\n" +
+	"\rloss_permille\x18\x05 \x01(\rR\flossPermille\x12\x10\n" +
+	"\x03via\x18\x06 \x01(\tR\x03via\"s\n" +
+	"\x06Vitals\x12\x17\n" +
+	"\async_us\x18\x01 \x01(\rR\x06syncUs\x12!\n" +
+	"\flate_percent\x18\x02 \x01(\rR\vlatePercent\x12-\n" +
+	"\x12overloaded_percent\x18\x03 \x01(\rR\x11overloadedPercent\"\\\n" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x04cuts\x18\x02 \x01(\rH\x00R\x04cuts\x88\x01\x01\x12\x10\n" +
 	"\x03cut\x18\x03 \x01(\fR\x03cutB\a\n" +
 	"\x05_cuts\"K\n" +
 	"\x11HandoversResponse\x126\n" +
-	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\x81\x02\n" +
+	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\xfd\x02\n" +
 	"\rSubmitRequest\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.calltree.v1.ItemR\x05items\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -2612,13 +2967,26 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\fshared_paths\x18\x05 \x01(\bR\vsharedPaths\x12*\n" +
 	"\x10acknowledgements\x18\x06 \x01(\bR\x10acknowledgements\x12\x12\n" +
 	"\x04cuts\x18\a \x01(\rR\x04cuts\x12\x10\n" +
-	"\x03cut\x18\b \x01(\fR\x03cut\"j\n" +
+	"\x03cut\x18\b \x01(\fR\x03cut\x12\x1e\n" +
+	"\n" +
+	"allowances\x18\t \x01(\bR\n" +
+	"allowances\x120\n" +
+	"\bbacklogs\x18\n" +
+	" \x03(\v2\x14.calltree.v1.BacklogR\bbacklogs\x12(\n" +
+	"\x0fslow_heartbeats\x18\xb8\x03 \x01(\bR\x0eslowHeartbeats\"X\n" +
+	"\aBacklog\x12\x1c\n" +
+	"\tsubmitter\x18\x01 \x01(\tR\tsubmitter\x12\x1b\n" +
+	"\twaited_ms\x18\x02 \x01(\rR\bwaitedMs\x12\x12\n" +
+	"\x04kept\x18\x03 \x01(\x11R\x04kept\"?\n" +
+	"\tAllowance\x12\x1c\n" +
+	"\tsubmitter\x18\x01 \x01(\tR\tsubmitter\x12\x14\n" +
+	"\x05calls\x18\x02 \x01(\rR\x05calls\"j\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x04call\x18\x02 \x01(\fH\x00R\x04call\x12\x16\n" +
 	"\x05query\x18\x03 \x01(\fH\x00R\x05query\x12\x18\n" +
 	"\x06decree\x18\x04 \x01(\fH\x00R\x06decreeB\b\n" +
-	"\x06signed\"\xf5\x02\n" +
+	"\x06signed\"\xd1\x03\n" +
 	"\x06Update\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x120\n" +
 	"\bdeclines\x18\x02 \x03(\v2\x14.calltree.v1.DeclineR\bdeclines\x12\x16\n" +
@@ -2631,7 +2999,11 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"takenUsAgo\x12H\n" +
 	"\x10acknowledgements\x18\b \x03(\v2\x1c.calltree.v1.AcknowledgementR\x10acknowledgements\x12 \n" +
 	"\fblock_age_ms\x18\x14 \x01(\rR\n" +
-	"blockAgeMs\"\x8d\x01\n" +
+	"blockAgeMs\x126\n" +
+	"\n" +
+	"allowances\x18\t \x03(\v2\x16.calltree.v1.AllowanceR\n" +
+	"allowances\x12\"\n" +
+	"\fheartbeat_ms\x18\xb8\x03 \x01(\rR\vheartbeatMs\"\x8d\x01\n" +
 	"\x0fAcknowledgement\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12:\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12&\n" +
@@ -2645,7 +3017,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"SharedPath\x12\x14\n" +
 	"\x05depth\x18\x01 \x01(\rR\x05depth\x12\x1a\n" +
-	"\bsiblings\x18\x02 \x01(\fR\bsiblings\"\xb0\x01\n" +
+	"\bsiblings\x18\x02 \x01(\fR\bsiblings\"\xc8\x01\n" +
 	"\aDecline\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -2654,7 +3026,8 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\vtry_another\x18\x05 \x01(\bR\n" +
 	"tryAnother\x12 \n" +
 	"\fout_of_scope\x18\x10 \x01(\bR\n" +
-	"outOfScope\"\xa9\x01\n" +
+	"outOfScope\x12\x16\n" +
+	"\x06height\x18\x11 \x01(\x04R\x06height\"\xa9\x01\n" +
 	"\x06Permit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -2797,136 +3170,144 @@ func file_calltree_v1_api_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_api_proto_rawDescData
 }
 
-var file_calltree_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_calltree_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_calltree_v1_api_proto_goTypes = []any{
 	(*HealthRequest)(nil),     // 0: calltree.v1.HealthRequest
 	(*HealthResponse)(nil),    // 1: calltree.v1.HealthResponse
-	(*HandoversRequest)(nil),  // 2: calltree.v1.HandoversRequest
-	(*HandoversResponse)(nil), // 3: calltree.v1.HandoversResponse
-	(*SubmitRequest)(nil),     // 4: calltree.v1.SubmitRequest
-	(*Item)(nil),              // 5: calltree.v1.Item
-	(*Update)(nil),            // 6: calltree.v1.Update
-	(*Acknowledgement)(nil),   // 7: calltree.v1.Acknowledgement
-	(*Excerpt)(nil),           // 8: calltree.v1.Excerpt
-	(*SharedPath)(nil),        // 9: calltree.v1.SharedPath
-	(*Decline)(nil),           // 10: calltree.v1.Decline
-	(*Permit)(nil),            // 11: calltree.v1.Permit
-	(*SignedPermit)(nil),      // 12: calltree.v1.SignedPermit
-	(*HistoryRequest)(nil),    // 13: calltree.v1.HistoryRequest
-	(*Position)(nil),          // 14: calltree.v1.Position
-	(*HistoryResponse)(nil),   // 15: calltree.v1.HistoryResponse
-	(*PostingsRequest)(nil),   // 16: calltree.v1.PostingsRequest
-	(*PostingsResponse)(nil),  // 17: calltree.v1.PostingsResponse
-	(*ChangesRequest)(nil),    // 18: calltree.v1.ChangesRequest
-	(*ChangesResponse)(nil),   // 19: calltree.v1.ChangesResponse
-	(*ChangePage)(nil),        // 20: calltree.v1.ChangePage
-	(*LocateRequest)(nil),     // 21: calltree.v1.LocateRequest
-	(*LocateResponse)(nil),    // 22: calltree.v1.LocateResponse
-	(*InspectRequest)(nil),    // 23: calltree.v1.InspectRequest
-	(*SourceRequest)(nil),     // 24: calltree.v1.SourceRequest
-	(*SourceResponse)(nil),    // 25: calltree.v1.SourceResponse
-	(*HoldsRequest)(nil),      // 26: calltree.v1.HoldsRequest
-	(*HoldsResponse)(nil),     // 27: calltree.v1.HoldsResponse
-	(*ExportRequest)(nil),     // 28: calltree.v1.ExportRequest
-	(*ExportResponse)(nil),    // 29: calltree.v1.ExportResponse
-	(*SurveyRequest)(nil),     // 30: calltree.v1.SurveyRequest
-	(*Validator)(nil),         // 31: calltree.v1.Validator
-	(*Placement)(nil),         // 32: calltree.v1.Placement
-	(*Certificate)(nil),       // 33: calltree.v1.Certificate
-	(*Proof)(nil),             // 34: calltree.v1.Proof
-	(*Signature)(nil),         // 35: calltree.v1.Signature
-	(*ChangedBlock)(nil),      // 36: calltree.v1.ChangedBlock
-	(*HoldDetail)(nil),        // 37: calltree.v1.HoldDetail
-	(*StateEntry)(nil),        // 38: calltree.v1.StateEntry
-	(*AnchorRequest)(nil),     // 39: calltree.v1.AnchorRequest
-	(*FateRequest)(nil),       // 40: calltree.v1.FateRequest
-	(*ShowRequest)(nil),       // 41: calltree.v1.ShowRequest
-	(*AnchorResponse)(nil),    // 42: calltree.v1.AnchorResponse
-	(*FateResponse)(nil),      // 43: calltree.v1.FateResponse
-	(*ShowResponse)(nil),      // 44: calltree.v1.ShowResponse
-	(*Inspection)(nil),        // 45: calltree.v1.Inspection
-	(*SurveyResponse)(nil),    // 46: calltree.v1.SurveyResponse
+	(*LinkStatus)(nil),        // 2: calltree.v1.LinkStatus
+	(*Vitals)(nil),            // 3: calltree.v1.Vitals
+	(*HandoversRequest)(nil),  // 4: calltree.v1.HandoversRequest
+	(*HandoversResponse)(nil), // 5: calltree.v1.HandoversResponse
+	(*SubmitRequest)(nil),     // 6: calltree.v1.SubmitRequest
+	(*Backlog)(nil),           // 7: calltree.v1.Backlog
+	(*Allowance)(nil),         // 8: calltree.v1.Allowance
+	(*Item)(nil),              // 9: calltree.v1.Item
+	(*Update)(nil),            // 10: calltree.v1.Update
+	(*Acknowledgement)(nil),   // 11: calltree.v1.Acknowledgement
+	(*Excerpt)(nil),           // 12: calltree.v1.Excerpt
+	(*SharedPath)(nil),        // 13: calltree.v1.SharedPath
+	(*Decline)(nil),           // 14: calltree.v1.Decline
+	(*Permit)(nil),            // 15: calltree.v1.Permit
+	(*SignedPermit)(nil),      // 16: calltree.v1.SignedPermit
+	(*HistoryRequest)(nil),    // 17: calltree.v1.HistoryRequest
+	(*Position)(nil),          // 18: calltree.v1.Position
+	(*HistoryResponse)(nil),   // 19: calltree.v1.HistoryResponse
+	(*PostingsRequest)(nil),   // 20: calltree.v1.PostingsRequest
+	(*PostingsResponse)(nil),  // 21: calltree.v1.PostingsResponse
+	(*ChangesRequest)(nil),    // 22: calltree.v1.ChangesRequest
+	(*ChangesResponse)(nil),   // 23: calltree.v1.ChangesResponse
+	(*ChangePage)(nil),        // 24: calltree.v1.ChangePage
+	(*LocateRequest)(nil),     // 25: calltree.v1.LocateRequest
+	(*LocateResponse)(nil),    // 26: calltree.v1.LocateResponse
+	(*InspectRequest)(nil),    // 27: calltree.v1.InspectRequest
+	(*SourceRequest)(nil),     // 28: calltree.v1.SourceRequest
+	(*SourceResponse)(nil),    // 29: calltree.v1.SourceResponse
+	(*HoldsRequest)(nil),      // 30: calltree.v1.HoldsRequest
+	(*HoldsResponse)(nil),     // 31: calltree.v1.HoldsResponse
+	(*ExportRequest)(nil),     // 32: calltree.v1.ExportRequest
+	(*ExportResponse)(nil),    // 33: calltree.v1.ExportResponse
+	(*SurveyRequest)(nil),     // 34: calltree.v1.SurveyRequest
+	(*Validator)(nil),         // 35: calltree.v1.Validator
+	(*Placement)(nil),         // 36: calltree.v1.Placement
+	(*Certificate)(nil),       // 37: calltree.v1.Certificate
+	(*Proof)(nil),             // 38: calltree.v1.Proof
+	(*Signature)(nil),         // 39: calltree.v1.Signature
+	(*ChangedBlock)(nil),      // 40: calltree.v1.ChangedBlock
+	(*HoldDetail)(nil),        // 41: calltree.v1.HoldDetail
+	(*StateEntry)(nil),        // 42: calltree.v1.StateEntry
+	(*AnchorRequest)(nil),     // 43: calltree.v1.AnchorRequest
+	(*FateRequest)(nil),       // 44: calltree.v1.FateRequest
+	(*ShowRequest)(nil),       // 45: calltree.v1.ShowRequest
+	(*AnchorResponse)(nil),    // 46: calltree.v1.AnchorResponse
+	(*FateResponse)(nil),      // 47: calltree.v1.FateResponse
+	(*ShowResponse)(nil),      // 48: calltree.v1.ShowResponse
+	(*Inspection)(nil),        // 49: calltree.v1.Inspection
+	(*SurveyResponse)(nil),    // 50: calltree.v1.SurveyResponse
 }
 var file_calltree_v1_api_proto_depIdxs = []int32{
-	31, // 0: calltree.v1.HealthResponse.observers:type_name -> calltree.v1.Validator
-	32, // 1: calltree.v1.HealthResponse.sites:type_name -> calltree.v1.Placement
-	33, // 2: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
-	5,  // 3: calltree.v1.SubmitRequest.items:type_name -> calltree.v1.Item
-	8,  // 4: calltree.v1.Update.excerpts:type_name -> calltree.v1.Excerpt
-	10, // 5: calltree.v1.Update.declines:type_name -> calltree.v1.Decline
-	7,  // 6: calltree.v1.Update.acknowledgements:type_name -> calltree.v1.Acknowledgement
-	33, // 7: calltree.v1.Acknowledgement.certificate:type_name -> calltree.v1.Certificate
-	34, // 8: calltree.v1.Acknowledgement.head:type_name -> calltree.v1.Proof
-	33, // 9: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
-	33, // 10: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
-	34, // 11: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
-	9,  // 12: calltree.v1.Excerpt.shared:type_name -> calltree.v1.SharedPath
-	35, // 13: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
-	12, // 14: calltree.v1.HistoryRequest.permit:type_name -> calltree.v1.SignedPermit
-	14, // 15: calltree.v1.HistoryRequest.from:type_name -> calltree.v1.Position
-	14, // 16: calltree.v1.HistoryRequest.count_until:type_name -> calltree.v1.Position
-	8,  // 17: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
-	14, // 18: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
-	8,  // 19: calltree.v1.HistoryResponse.last:type_name -> calltree.v1.Excerpt
-	12, // 20: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
-	34, // 21: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
-	14, // 22: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
-	14, // 23: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
-	8,  // 24: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 25: calltree.v1.ChangesRequest.permit:type_name -> calltree.v1.SignedPermit
-	14, // 26: calltree.v1.ChangesRequest.from:type_name -> calltree.v1.Position
-	14, // 27: calltree.v1.ChangesRequest.digest_until:type_name -> calltree.v1.Position
-	14, // 28: calltree.v1.ChangesResponse.next:type_name -> calltree.v1.Position
-	36, // 29: calltree.v1.ChangePage.blocks:type_name -> calltree.v1.ChangedBlock
-	14, // 30: calltree.v1.ChangePage.next:type_name -> calltree.v1.Position
-	12, // 31: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
-	8,  // 32: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 33: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 34: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 35: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
-	37, // 36: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
-	12, // 37: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
-	38, // 38: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
-	12, // 39: calltree.v1.SurveyRequest.permit:type_name -> calltree.v1.SignedPermit
-	0,  // 40: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
-	2,  // 41: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
-	39, // 42: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
-	40, // 43: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
-	41, // 44: calltree.v1.ValidatorService.Show:input_type -> calltree.v1.ShowRequest
-	4,  // 45: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 46: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	13, // 47: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	13, // 48: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
-	16, // 49: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
-	18, // 50: calltree.v1.ValidatorService.Changes:input_type -> calltree.v1.ChangesRequest
-	21, // 51: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
-	23, // 52: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	24, // 53: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
-	26, // 54: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	28, // 55: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	30, // 56: calltree.v1.ValidatorService.Survey:input_type -> calltree.v1.SurveyRequest
-	1,  // 57: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 58: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	42, // 59: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
-	43, // 60: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
-	44, // 61: calltree.v1.ValidatorService.Show:output_type -> calltree.v1.ShowResponse
-	6,  // 62: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 63: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	15, // 64: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	15, // 65: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
-	17, // 66: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
-	19, // 67: calltree.v1.ValidatorService.Changes:output_type -> calltree.v1.ChangesResponse
-	22, // 68: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
-	45, // 69: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	25, // 70: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
-	27, // 71: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	29, // 72: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	46, // 73: calltree.v1.ValidatorService.Survey:output_type -> calltree.v1.SurveyResponse
-	57, // [57:74] is the sub-list for method output_type
-	40, // [40:57] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	35, // 0: calltree.v1.HealthResponse.observers:type_name -> calltree.v1.Validator
+	36, // 1: calltree.v1.HealthResponse.sites:type_name -> calltree.v1.Placement
+	3,  // 2: calltree.v1.HealthResponse.vitals:type_name -> calltree.v1.Vitals
+	2,  // 3: calltree.v1.HealthResponse.links:type_name -> calltree.v1.LinkStatus
+	37, // 4: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
+	9,  // 5: calltree.v1.SubmitRequest.items:type_name -> calltree.v1.Item
+	7,  // 6: calltree.v1.SubmitRequest.backlogs:type_name -> calltree.v1.Backlog
+	12, // 7: calltree.v1.Update.excerpts:type_name -> calltree.v1.Excerpt
+	14, // 8: calltree.v1.Update.declines:type_name -> calltree.v1.Decline
+	11, // 9: calltree.v1.Update.acknowledgements:type_name -> calltree.v1.Acknowledgement
+	8,  // 10: calltree.v1.Update.allowances:type_name -> calltree.v1.Allowance
+	37, // 11: calltree.v1.Acknowledgement.certificate:type_name -> calltree.v1.Certificate
+	38, // 12: calltree.v1.Acknowledgement.head:type_name -> calltree.v1.Proof
+	37, // 13: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
+	37, // 14: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
+	38, // 15: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
+	13, // 16: calltree.v1.Excerpt.shared:type_name -> calltree.v1.SharedPath
+	39, // 17: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
+	16, // 18: calltree.v1.HistoryRequest.permit:type_name -> calltree.v1.SignedPermit
+	18, // 19: calltree.v1.HistoryRequest.from:type_name -> calltree.v1.Position
+	18, // 20: calltree.v1.HistoryRequest.count_until:type_name -> calltree.v1.Position
+	12, // 21: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
+	18, // 22: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
+	12, // 23: calltree.v1.HistoryResponse.last:type_name -> calltree.v1.Excerpt
+	16, // 24: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
+	38, // 25: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
+	18, // 26: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
+	18, // 27: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
+	12, // 28: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
+	16, // 29: calltree.v1.ChangesRequest.permit:type_name -> calltree.v1.SignedPermit
+	18, // 30: calltree.v1.ChangesRequest.from:type_name -> calltree.v1.Position
+	18, // 31: calltree.v1.ChangesRequest.digest_until:type_name -> calltree.v1.Position
+	18, // 32: calltree.v1.ChangesResponse.next:type_name -> calltree.v1.Position
+	40, // 33: calltree.v1.ChangePage.blocks:type_name -> calltree.v1.ChangedBlock
+	18, // 34: calltree.v1.ChangePage.next:type_name -> calltree.v1.Position
+	16, // 35: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 36: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
+	16, // 37: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
+	16, // 38: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
+	16, // 39: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
+	41, // 40: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
+	16, // 41: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
+	42, // 42: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
+	16, // 43: calltree.v1.SurveyRequest.permit:type_name -> calltree.v1.SignedPermit
+	0,  // 44: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
+	4,  // 45: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
+	43, // 46: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
+	44, // 47: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
+	45, // 48: calltree.v1.ValidatorService.Show:input_type -> calltree.v1.ShowRequest
+	6,  // 49: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	6,  // 50: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	17, // 51: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	17, // 52: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
+	20, // 53: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
+	22, // 54: calltree.v1.ValidatorService.Changes:input_type -> calltree.v1.ChangesRequest
+	25, // 55: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
+	27, // 56: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	28, // 57: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
+	30, // 58: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	32, // 59: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	34, // 60: calltree.v1.ValidatorService.Survey:input_type -> calltree.v1.SurveyRequest
+	1,  // 61: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	5,  // 62: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	46, // 63: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	47, // 64: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
+	48, // 65: calltree.v1.ValidatorService.Show:output_type -> calltree.v1.ShowResponse
+	10, // 66: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	10, // 67: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	19, // 68: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	19, // 69: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
+	21, // 70: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
+	23, // 71: calltree.v1.ValidatorService.Changes:output_type -> calltree.v1.ChangesResponse
+	26, // 72: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
+	49, // 73: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	29, // 74: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
+	31, // 75: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	33, // 76: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	50, // 77: calltree.v1.ValidatorService.Survey:output_type -> calltree.v1.SurveyResponse
+	61, // [61:78] is the sub-list for method output_type
+	44, // [44:61] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_api_proto_init() }
@@ -2943,20 +3324,20 @@ func file_calltree_v1_api_proto_init() {
 	file_calltree_v1_receipt_proto_init()
 	file_calltree_v1_survey_proto_init()
 	file_calltree_v1_witness_proto_init()
-	file_calltree_v1_api_proto_msgTypes[2].OneofWrappers = []any{}
-	file_calltree_v1_api_proto_msgTypes[5].OneofWrappers = []any{
+	file_calltree_v1_api_proto_msgTypes[4].OneofWrappers = []any{}
+	file_calltree_v1_api_proto_msgTypes[9].OneofWrappers = []any{
 		(*Item_Call)(nil),
 		(*Item_Query)(nil),
 		(*Item_Decree)(nil),
 	}
-	file_calltree_v1_api_proto_msgTypes[21].OneofWrappers = []any{}
+	file_calltree_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_api_proto_rawDesc), len(file_calltree_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -268,7 +268,12 @@ type PortRepair struct {
 	// Confirms whose blocks a cut has lost. They are added to the tally. Their deals are split, and never run again.
 	Forgotten []*NamedOrder `protobuf:"bytes,6,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
 	// The deals of the booked orders that are written off or tried again. The ledger has only its journal of those.
-	Deals         []*NamedOrder `protobuf:"bytes,7,rep,name=deals,proto3" json:"deals,omitempty"`
+	Deals []*NamedOrder `protobuf:"bytes,7,rep,name=deals,proto3" json:"deals,omitempty"`
+	// Deals that the outside system has carried out in lost blocks, as the operators have found. These name no order. They are split,
+	// and never run again.
+	Paid []*NamedOrder `protobuf:"bytes,350,rep,name=paid,proto3" json:"paid,omitempty"`
+	// The operators say that every such deal has now been named. It takes effect last.
+	AllNamed      bool `protobuf:"varint,351,opt,name=all_named,json=allNamed,proto3" json:"all_named,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +357,20 @@ func (x *PortRepair) GetDeals() []*NamedOrder {
 	return nil
 }
 
+func (x *PortRepair) GetPaid() []*NamedOrder {
+	if x != nil {
+		return x.Paid
+	}
+	return nil
+}
+
+func (x *PortRepair) GetAllNamed() bool {
+	if x != nil {
+		return x.AllNamed
+	}
+	return false
+}
+
 // NamedOrder is an order with its deal.
 type NamedOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -361,7 +380,9 @@ type NamedOrder struct {
 	Signers []string `protobuf:"bytes,3,rep,name=signers,proto3" json:"signers,omitempty"`
 	Call    string   `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
 	// Who else hears of the deal.
-	Parties       []string `protobuf:"bytes,5,rep,name=parties,proto3" json:"parties,omitempty"`
+	Parties []string `protobuf:"bytes,5,rep,name=parties,proto3" json:"parties,omitempty"`
+	// The terms of a forgotten order, for the port's journal.
+	Terms         []byte `protobuf:"bytes,350,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +448,13 @@ func (x *NamedOrder) GetCall() string {
 func (x *NamedOrder) GetParties() []string {
 	if x != nil {
 		return x.Parties
+	}
+	return nil
+}
+
+func (x *NamedOrder) GetTerms() []byte {
+	if x != nil {
+		return x.Terms
 	}
 	return nil
 }
@@ -1053,7 +1081,10 @@ type PortStatus struct {
 	// What the port allows that a lost block had taken away. While there is any, it takes no deal and no report.
 	Revoked []string `protobuf:"bytes,185,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// The id of the lost order that governance is having carried out again, if there is one.
-	Again         []byte `protobuf:"bytes,225,opt,name=again,proto3" json:"again,omitempty"`
+	Again []byte `protobuf:"bytes,225,opt,name=again,proto3" json:"again,omitempty"`
+	// If it is not zero, the outside system has carried out lost deals that nobody has named. The port takes no deal that may be one
+	// of them. This is the time by which they had all been made.
+	UnnamedMs     int64 `protobuf:"varint,350,opt,name=unnamed_ms,json=unnamedMs,proto3" json:"unnamed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,6 +1224,13 @@ func (x *PortStatus) GetAgain() []byte {
 	return nil
 }
 
+func (x *PortStatus) GetUnnamedMs() int64 {
+	if x != nil {
+		return x.UnnamedMs
+	}
+	return 0
+}
+
 // OpenOrder is an id that the ledger has not finished with.
 type OpenOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1315,7 +1353,7 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"openOrders\x12\x16\n" +
 	"\x06closed\x18\b \x01(\bR\x06closed\x12\x1d\n" +
 	"\n" +
-	"dry_result\x18\t \x01(\fR\tdryResult\"\x97\x02\n" +
+	"dry_result\x18\t \x01(\fR\tdryResult\"\xe3\x02\n" +
 	"\n" +
 	"PortRepair\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12.\n" +
@@ -1324,14 +1362,17 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"\x06resume\x18\x04 \x01(\bR\x06resume\x12*\n" +
 	"\x04lost\x18\x05 \x01(\v2\x16.calltree.v1.PortTallyR\x04lost\x125\n" +
 	"\tforgotten\x18\x06 \x03(\v2\x17.calltree.v1.NamedOrderR\tforgotten\x12-\n" +
-	"\x05deals\x18\a \x03(\v2\x17.calltree.v1.NamedOrderR\x05deals\"x\n" +
+	"\x05deals\x18\a \x03(\v2\x17.calltree.v1.NamedOrderR\x05deals\x12,\n" +
+	"\x04paid\x18\xde\x02 \x03(\v2\x17.calltree.v1.NamedOrderR\x04paid\x12\x1c\n" +
+	"\tall_named\x18\xdf\x02 \x01(\bR\ballNamed\"\x8f\x01\n" +
 	"\n" +
 	"NamedOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x18\n" +
 	"\asigners\x18\x03 \x03(\tR\asigners\x12\x12\n" +
 	"\x04call\x18\x04 \x01(\tR\x04call\x12\x18\n" +
-	"\aparties\x18\x05 \x03(\tR\aparties\"E\n" +
+	"\aparties\x18\x05 \x03(\tR\aparties\x12\x15\n" +
+	"\x05terms\x18\xde\x02 \x01(\fR\x05terms\"E\n" +
 	"\tPortOrder\x12\x12\n" +
 	"\x04verb\x18\x01 \x01(\rR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1376,7 +1417,7 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12*\n" +
 	"\x04open\x18\x04 \x03(\v2\x16.calltree.v1.OpenOrderR\x04open\x124\n" +
-	"\bbookings\x18\x05 \x03(\x0e2\x14.calltree.v1.BookingB\x02\x10\x00R\bbookings\"\xbf\x03\n" +
+	"\bbookings\x18\x05 \x03(\x0e2\x14.calltree.v1.BookingB\x02\x10\x00R\bbookings\"\xdf\x03\n" +
 	"\n" +
 	"PortStatus\x12%\n" +
 	"\x04port\x18\x01 \x01(\v2\x11.calltree.v1.PortR\x04port\x12\x14\n" +
@@ -1394,7 +1435,9 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"\x06window\x18\f \x01(\rR\x06window\x12\x19\n" +
 	"\bheard_ms\x18\r \x03(\x03R\aheardMs\x12\x19\n" +
 	"\arevoked\x18\xb9\x01 \x03(\tR\arevoked\x12\x15\n" +
-	"\x05again\x18\xe1\x01 \x01(\fR\x05again\"\xda\x01\n" +
+	"\x05again\x18\xe1\x01 \x01(\fR\x05again\x12\x1e\n" +
+	"\n" +
+	"unnamed_ms\x18\xde\x02 \x01(\x03R\tunnamedMs\"\xda\x01\n" +
 	"\tOpenOrder\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.calltree.v1.PortOrderR\x05order\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\rR\x05found\x12\x14\n" +
@@ -1451,22 +1494,23 @@ var file_calltree_v1_port_proto_depIdxs = []int32{
 	6,  // 1: calltree.v1.PortRepair.lost:type_name -> calltree.v1.PortTally
 	4,  // 2: calltree.v1.PortRepair.forgotten:type_name -> calltree.v1.NamedOrder
 	4,  // 3: calltree.v1.PortRepair.deals:type_name -> calltree.v1.NamedOrder
-	8,  // 4: calltree.v1.PortQuery.report:type_name -> calltree.v1.PortReport
-	11, // 5: calltree.v1.PortQuery.bookings:type_name -> calltree.v1.BookingQuery
-	9,  // 6: calltree.v1.PortReport.answers:type_name -> calltree.v1.PortAnswer
-	10, // 7: calltree.v1.PortReport.audit:type_name -> calltree.v1.PortAudit
-	13, // 8: calltree.v1.PortReply.status:type_name -> calltree.v1.PortStatus
-	14, // 9: calltree.v1.PortReply.open:type_name -> calltree.v1.OpenOrder
-	0,  // 10: calltree.v1.PortReply.bookings:type_name -> calltree.v1.Booking
-	2,  // 11: calltree.v1.PortStatus.port:type_name -> calltree.v1.Port
-	6,  // 12: calltree.v1.PortStatus.booked:type_name -> calltree.v1.PortTally
-	1,  // 13: calltree.v1.PortStatus.stop:type_name -> calltree.v1.PortStop
-	5,  // 14: calltree.v1.OpenOrder.order:type_name -> calltree.v1.PortOrder
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 4: calltree.v1.PortRepair.paid:type_name -> calltree.v1.NamedOrder
+	8,  // 5: calltree.v1.PortQuery.report:type_name -> calltree.v1.PortReport
+	11, // 6: calltree.v1.PortQuery.bookings:type_name -> calltree.v1.BookingQuery
+	9,  // 7: calltree.v1.PortReport.answers:type_name -> calltree.v1.PortAnswer
+	10, // 8: calltree.v1.PortReport.audit:type_name -> calltree.v1.PortAudit
+	13, // 9: calltree.v1.PortReply.status:type_name -> calltree.v1.PortStatus
+	14, // 10: calltree.v1.PortReply.open:type_name -> calltree.v1.OpenOrder
+	0,  // 11: calltree.v1.PortReply.bookings:type_name -> calltree.v1.Booking
+	2,  // 12: calltree.v1.PortStatus.port:type_name -> calltree.v1.Port
+	6,  // 13: calltree.v1.PortStatus.booked:type_name -> calltree.v1.PortTally
+	1,  // 14: calltree.v1.PortStatus.stop:type_name -> calltree.v1.PortStop
+	5,  // 15: calltree.v1.OpenOrder.order:type_name -> calltree.v1.PortOrder
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_port_proto_init() }

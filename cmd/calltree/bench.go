@@ -51,6 +51,8 @@ It starts six ledgers of its own, unless --network names a running one.`,
 		"found the ledgers in this `format` (default the newest, or the one before with --from)")
 	flags.IntVar(&f.devnet.Observers, "observers", 0, "how many observers each ledger has; the audit checks their states too")
 	devnet.BackupFlags(flags, &f.devnet.Backup)
+	flags.IntVar(&f.Clients, "clients", len(workload.Institutions),
+		"how many clients send the deals; they are dealt out to the institutions, which share one if it is 1")
 	flags.IntVar(&f.Followers, "followers", 0,
 		"how many programs of each institution follow its history; they take the ledgers in turn")
 	flags.IntVar(&f.Statuses, "statuses", 0, "how many status queries each deal's submitter sends with it")

@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ func terms(number string, amount int) args {
 }
 
 func presentation(number string) args {
-	return args{"issuer": "ibank", "number": number, "bill": "b1", "invoice": "40 chests"}
+	return args{"issuer": "ibank", "number": number, "bill": "b1", "invoice": "ctdoc1:" + strings.Repeat("A", 64)}
 }
 
 var first = args{"issuer": "ibank", "number": "1"}

@@ -50,7 +50,7 @@ func (l *cuts) judgeCut(
 		return nil, l.fault(contract.Invalid, reason.StillFenced, p.Peer())
 	case header.Cut.Number <= p.Cuts || !follows:
 		return nil, l.fault(contract.Invalid, reason.OtherSuccessor, p.Peer())
-	case len(later) > 0 && l.leadsOn(header, later, p.Validators): // The peer was registered as it was after those.
+	case len(later) > 0 && l.leadsOn(header, l.asReleased(later), p.Validators): // The peer was registered as it was after those.
 		return p.Validators, nil
 	case header.Epoch < p.Validators.Epoch && !proto.Equal(header.Next, p.Validators):
 		return nil, l.fault(contract.Invalid, reason.CutIsBehind, p.Peer(), p.Validators.Epoch)

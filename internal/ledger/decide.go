@@ -93,6 +93,9 @@ func (l *trees) deadlinePassed() *wire.Fault {
 // know of will send a notice or a vote.
 func (l *trees) abort(p *presence, fault *wire.Fault, trace []byte) {
 	l.inTurn()
+	if l.endAsPaid(p, fault) {
+		return
+	}
 	if !contract.Retryable(fault.Code) && l.overdue(p) {
 		fault = l.deadlinePassed()
 	}

@@ -41,7 +41,7 @@ func (l *Ledger) deliver(block *Block) {
 		from.keepParcel(parcel, before, chain)
 		if l.has(rule.WorkIsMetered) {
 			l.meter.spent += decoded / bytesPerStep
-			from.NoteBacklog(parcel, before, l.clock.ActiveMs)
+			from.NoteBacklog(l.format(), parcel, before, l.clock.ActiveMs, l.clock.TimeMs)
 		}
 		if l.has(rule.LagsMeasured) {
 			from.NoteTime(parcel, l.clock.TimeMs)
@@ -100,6 +100,11 @@ func (l *peering) asReleased(handovers []*wire.Certificate) []*wire.Certificate 
 		}
 	}
 	return handovers
+}
+
+// reads reports whether the release of this ledger's format can read a certificate's header.
+func (l *peering) reads(certificate *wire.Certificate) bool {
+	return len(released.Later(l.format(), certificate.GetHeader(), &wire.Header{})) == 0
 }
 
 func (l *peering) followHandovers(deliveries []*wire.Delivery) {

@@ -20,10 +20,15 @@ func encode(message encodable) []byte {
 func appendEncoded(to []byte, message encodable) []byte {
 	size := message.SizeVT()
 	to = slices.Grow(to, size)[:len(to)+size]
-	if _, err := message.MarshalToSizedBufferVT(to[len(to)-size:]); err != nil {
+	encodeInto(to[len(to)-size:], message)
+	return to
+}
+
+// encodeInto needs room of exactly the message's size.
+func encodeInto(room []byte, message encodable) {
+	if _, err := message.MarshalToSizedBufferVT(room); err != nil {
 		panic(fmt.Errorf("encode %T: %w", message, err))
 	}
-	return to
 }
 
 // decodeStored decodes what the ledger itself has stored.

@@ -70,7 +70,7 @@ func (e Estate) LeftBehind() []string {
 	count("Splits that it has named", len(keysWith(l.store, droppedPrefix))+len(keysWith(l.store, announcedPrefix)),
 		"Put right by hand those that their parties have not")
 	count("Deals of other roots that a port has paid in lost blocks", len(keysWith(l.store, paidPrefix)),
-		"Their signers must not send them again")
+		"Name them again with `propose port-repair --paid`")
 	count("Repaired orders of ports, whose deals it no longer names", len(keysWith(l.store, dealPrefix)),
 		"Tell the parties of those that are still open how they end")
 	count("Periods whose deals a cut has left unreconciled", e.unreconciledPeriods(), "Enter those deals and their ids by hand")

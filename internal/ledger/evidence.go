@@ -146,6 +146,9 @@ func (h *hearing) takeStatement(statement *wire.FateStatement) bool {
 	case len(statement.Signatures) > 0 || !from.mayNotSign():
 		question := fate.Question(statement.Ledger, t.Root, t.Serial, t.LeaseEnd)
 		statement.Handovers = h.ledger.asReleased(statement.Handovers)
+		if !h.ledger.reads(statement.Certificate) {
+			return false
+		}
 		exchange := fate.Exchange{Consortium: config.Consortium, Question: question}
 		if exchange.Check(config.Verifier, statement, from.Validators) != nil {
 			return false
@@ -186,7 +189,8 @@ func (h *hearing) takeReceipt(encoded []byte) bool {
 func (h *hearing) takeRootsLeaf(receipt *wire.Receipt) bool {
 	config, root := h.ledger.config, h.tree.forest.root
 	header, err := certify.ParseHeader(config.Consortium, h.Root, receipt.Certificate.GetHeader())
-	if err != nil || !merkle.Verify(header.LeafRoot, receipt.Proof) || h.ledger.certifiesRival(root, receipt.Certificate) {
+	if err != nil || !h.ledger.reads(receipt.Certificate) || !merkle.Verify(header.LeafRoot, receipt.Proof) ||
+		h.ledger.certifiesRival(root, receipt.Certificate) {
 		return false
 	}
 	receipt.Handovers = h.ledger.asReleased(receipt.Handovers)

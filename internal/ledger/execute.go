@@ -186,12 +186,21 @@ func (l *Ledger) closeBlock(result *Result) {
 		}
 	}
 	result.Leaves = slices.Clone(l.leaves)
-	l.leaves = slices.Delete(l.leaves, 0, len(l.leaves))
+	l.leaves, l.leafRoom = slices.Delete(l.leaves, 0, len(l.leaves)), nil
 }
+
+// The encodings of leaves are allocated together, in pieces that grow by leafRoomStep for each leaf that the block has.
+const leafRoomStep, mostLeafRoom = 64, 8 << 10
 
 // emit adds a leaf to the block, and returns its encoding.
 func (l *state) emit(leaf *wire.Leaf) []byte {
-	encoded := encode(leaf)
+	size := leaf.SizeVT()
+	if size > len(l.leafRoom) {
+		l.leafRoom = make([]byte, max(size, min(len(l.leaves)*leafRoomStep, mostLeafRoom)))
+	}
+	encoded := l.leafRoom[:size:size]
+	l.leafRoom = l.leafRoom[size:]
+	encodeInto(encoded, leaf)
 	l.meter.spent += len(encoded) / bytesPerStep
 	l.leaves = append(l.leaves, Leaf{Leaf: leaf, Bytes: encoded})
 	return encoded

@@ -110,18 +110,18 @@ func (l *trees) onDecision(root *peer, serial uint64, counted uint32, proof []by
 	}
 	counted = min(counted, p.Votes)
 	if counted > 0 && l.has(rule.FatesRecorded) {
-		l.recordCommit(root, p.Tree, counted, string(proof))
+		l.recordCommit(root, p.Tree, counted, proof)
 	}
 	l.leave(p, counted)
 }
 
-func (l *trees) recordCommit(root *peer, t *ledgerpb.Tree, counted uint32, proof string) {
+func (l *trees) recordCommit(root *peer, t *ledgerpb.Tree, counted uint32, proof []byte) {
 	if l.trial != nil {
 		l.trial.later(func(l *strand) { l.recordCommit(root, t, counted, proof) })
 		return
 	}
-	root.fates.remember(t, proof)
-	root.takenLog.add(counted, t, []byte(proof))
+	root.fates.remember(t, string(proof))
+	root.takenLog.add(counted, t, proof)
 }
 
 // compareWithSettlement heeds only a root's first decision. It answers any later question about the tree with an abort,

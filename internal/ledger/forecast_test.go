@@ -144,3 +144,47 @@ func TestAGuessThatWaitsForLongSurvivesARestart(t *testing.T) {
 		w.wantResult("new", `{{k="2"}}`)
 	}
 }
+
+func TestAWriterDoesNotGiveWayToTheReadersThatHaveRunAheadOfIt(t *testing.T) {
+	w := waitingWriter(t, "put k 2", func(writer *wire.Call) { writer.DeadlineMs = 2000 })
+	readers := []string{"first", "second", "third"}
+	for _, id := range readers {
+		w.submit(w.call(id, "a", "call b [ get k ]"))
+		w.pass(450)
+	}
+	w.release()
+	w.wantResult("writer", "{}")
+	for _, id := range readers {
+		w.wantResult(id, `{{k="2"}}`)
+	}
+}
+
+func TestCallsThatWereRefusedInACrowdDoNotOvertakeALaterWriter(t *testing.T) {
+	for cause, script := range map[reason.Cause]string{
+		reason.Guessed: "call b [ get k ]", reason.HoldsCapped: "call c [ put y 1 ] call b [ get k ]",
+	} {
+		w := cutWorld{newWorld(t, "b k \"1\"\nc x \"0\"\nc y \"0\"", &wire.Limits{LocksPerRoot: 1})}
+		w.ledgers = w.ledgers[:4]
+		w.run()
+		w.cut["b>d"], w.cut["c>d"] = true, true
+		w.submit(w.call("old", "d", "call b [ get k ]"))
+		w.submit(w.call("locker", "a", "call c [ put x 1 call d [ ] ]"))
+		w.pass(50)
+		withdrawn, reader := w.call("withdrawn", "b", "put k 2"), w.call("reader", "a", script)
+		hasty(withdrawn)
+		w.submit(withdrawn)
+		w.pass(50)
+		w.submit(reader)
+		w.pass(600)
+		w.wantCause("reader", cause)
+		w.cut["c>d"] = false
+		w.submit(w.call("writer", "b", "put k 3"))
+		w.pass(100)
+		w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{testbed.SignCall(reader, 2)}})
+		w.pass(100)
+		w.release()
+		if got := describe(w.outcomes["reader"]); !strings.Contains(got, `k="3"`) {
+			t.Errorf("after %s, the retry has %s", cause, got)
+		}
+	}
+}

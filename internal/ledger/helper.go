@@ -95,7 +95,7 @@ func (h *helper) reset() {
 	clear(h.leaves)
 	clear(h.reader.reads)
 	h.notes, h.leaves, h.reader.reads, h.used = h.notes[:0], h.leaves[:0], h.reader.reads[:0], 0
-	h.messages = h.messages[:0]
+	h.messages, h.leafRoom = h.messages[:0], nil
 	h.claims.Reset()
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/testing/knownbug"
-	"harbourline.example/calltree/wire"
 )
 
 func TestBranchesThatCallOtherLedgersTakeTheirTurnsInFewRounds(t *testing.T) {
@@ -38,32 +37,4 @@ func TestATreeFromFormatFiveEndsAfterACutWithoutALedgerThatWasLongExpelled(t *te
 		verdict = fmt.Errorf("b keeps the tree in doubt for want of %v", w.ledger("b").Inspect().Peers[0].Unheard)
 	}
 	knownbug.Expect(t, verdict, "for want of [c]")
-}
-
-func TestALedgerThatMustSwitchRunsNoCallOfAPeerInFormatSix(t *testing.T) {
-	w := newCutWorldOfFormatFive(t, nil)
-	w.switchToFormatSix("a")
-	w.submit(w.call("sale", "a", "call b [ put k 1 ]"))
-	w.settle()
-	var verdict error
-	if ending := describe(w.outcomes["sale"]); !strings.Contains(ending, "refused unavailable") {
-		verdict = fmt.Errorf("the call to a ledger in format 5 gives %q", ending)
-	}
-	knownbug.Expect(t, verdict, "committed")
-}
-
-func TestACallInFormatSixProbesNoHiddenKeyAmongTheRawIDs(t *testing.T) {
-	w := newWorld(t, "a secret/1 {}", nil)
-	for _, format := range []uint32{2, 3, 6} {
-		w.runIn(format)
-	}
-	w.activateWith(1, &wire.RawIds{Prefixes: []string{"secret"}})
-	for _, id := range []string{"secret/1", "secret/2"} {
-		w.runAs("bob", id, "claim", "")
-	}
-	var verdict error
-	if there, absent := w.outcomes["secret/1"], w.outcomes["secret/2"]; there.GetStatus() != absent.GetStatus() {
-		verdict = fmt.Errorf("a hidden key that is there gives %q, and another %q", describe(there), describe(absent))
-	}
-	knownbug.Expect(t, verdict, "a hidden key that is there")
 }

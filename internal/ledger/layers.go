@@ -74,6 +74,8 @@ type state struct {
 	random  generator
 	leaves  []Leaf
 	commits uint64
+	// leafRoom is where the next leaves will be encoded.
+	leafRoom []byte
 }
 
 // losses knows what cuts have closed, stopped, barred or left unlisted. It sends nothing to any peer.

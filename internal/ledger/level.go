@@ -138,11 +138,16 @@ func (v levelling) waits(batch *stream.Inbound) bool {
 	return waits
 }
 
+// standsUnheard reports whether the peer has yet to take this ledger's standing.
+func (v levelling) standsUnheard() bool {
+	return v.Restart != nil && v.Acknowledged() == stream.StartOf(v.Sent)
+}
+
 // advance sends no record before the peer has taken this ledger's standing, to which it may object.
 func (v levelling) advance() {
 	r := v.Restart
 	switch {
-	case r.Theirs == nil || v.Acknowledged() == stream.StartOf(v.Sent) || v.Expelled || v.l.objects(v.peer) || v.holdsCommits():
+	case r.Theirs == nil || v.standsUnheard() || v.Expelled || v.l.objects(v.peer) || v.holdsCommits():
 	case r.DoneIn == 0:
 		v.sendRecords()
 	case r.HeardAll && v.Acknowledged() >= r.DoneIn:

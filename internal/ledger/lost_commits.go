@@ -42,6 +42,9 @@ func (v levelling) sendLostCommits() {
 		commit := decodeStored(v.l.store.Get(lostListKey(v.Told)), &ledgerpb.Commit{})
 		room -= messageBytes + commit.SizeVT()
 		if v.lacksLost(commit) {
+			if v.l.has(rule.StandingGoesFirst) && v.standsUnheard() { // A closed peer passes over what comes with the standing.
+				return
+			}
 			v.Open(0)
 			record := &ledgerpb.Record{Sequence: v.Filling(), Commits: []*ledgerpb.Commit{commit}}
 			v.tell(record)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"strings"
+	"unsafe"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
@@ -92,8 +93,12 @@ func (r *records) own(s *segment) {
 	texts := append(make([]*string, 0, 8), &c.Method, &c.Caller, &c.ReplyTo)
 	runs := append(make([]*[]byte, 0, 8), &c.Args, &c.Trail, &s.Value)
 	c.Hops = c.hops[:0]
-	for _, hop := range lent.Hops {
-		kept := &ledgerpb.Hop{Ledger: hop.Ledger, Fields: hop.Fields}
+	for i, hop := range lent.Hops {
+		kept := &c.hop
+		if i > 0 {
+			kept = new(ledgerpb.Hop)
+		}
+		kept.Ledger, kept.Fields = hop.Ledger, hop.Fields
 		c.Hops, texts, runs = append(c.Hops, kept), append(texts, &kept.Ledger), append(runs, &kept.Fields)
 	}
 	for _, child := range s.Children {
@@ -104,20 +109,27 @@ func (r *records) own(s *segment) {
 	s.setCall(&c.Call)
 }
 
-// copyTogether replaces strings and runs of bytes with copies, in one allocation for each of the two kinds.
+// copyTogether replaces strings and runs of bytes with copies, in one allocation. A string may outlast the runs, so large ones
+// get a second.
 func copyTogether(texts []*string, runs []*[]byte) {
-	joined := make([]byte, 0, 256)
+	var textBytes, runBytes int
 	for _, text := range texts {
-		joined = append(joined, *text...)
-	}
-	rest, size := string(joined), 0
-	for _, text := range texts {
-		*text, rest = rest[:len(*text)], rest[len(*text):]
+		textBytes += len(*text)
 	}
 	for _, run := range runs {
-		size += len(*run)
+		runBytes += len(*run)
 	}
-	room := make([]byte, size)
+	var room, rest []byte
+	if runBytes <= operationBytes {
+		rest = make([]byte, textBytes+runBytes)
+		room = rest[textBytes:]
+	} else {
+		room, rest = make([]byte, runBytes), make([]byte, textBytes)
+	}
+	for _, text := range texts {
+		n := copy(rest, *text)
+		*text, rest = unsafe.String(unsafe.SliceData(rest), n), rest[n:]
+	}
 	for _, run := range runs {
 		if n := copy(room, *run); n > 0 {
 			*run, room = room[:n:n], room[n:]

@@ -28,6 +28,7 @@ import (
 //	port_govern.go   governance opens, changes and repairs a port
 //	port_grants.go   a cut gives back no term that a lost block had changed
 //	port_lost.go     the outside system has lost orders that were booked
+//	port_forgotten.go a cut has lost deals that the outside system has carried out
 //	port_export.go   a ledger that is founded again takes it over
 
 // porting is the part of that which runs no segment.
@@ -148,6 +149,8 @@ func (l porting) turnAway(book *orders.Book, s *segment, size int) *wire.Fault {
 		return l.portUnavailable(book, reason.PortStopped)
 	case l.wasPaid(book, t):
 		return l.portUnavailable(book, reason.PortPaid)
+	case l.mayHavePaid(book, s.presence):
+		return l.portUnavailable(book, reason.PortMayHavePaid)
 	case book.Silent(l.clock):
 		return l.portUnavailable(book, reason.PortSilent)
 	case !t.DryRun && !book.HasRoom(t.Signers[0], size):

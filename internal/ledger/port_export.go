@@ -59,6 +59,8 @@ type exportedPort struct {
 	// DoubtedFrom and Forgone say which booked orders the outside system may have lost.
 	DoubtedFrom *port.ID     `json:"doubted_from,omitempty"`
 	Forgone     [][2]port.ID `json:"forgone,omitempty"`
+	// Unnamed is set if the outside system has carried out lost deals that the new ledger will not know.
+	Unnamed bool `json:"unnamed,omitempty"`
 	// Revoked is set for a suspended port, which no first state may have.
 	Revoked []string `json:"revoked,omitempty"`
 }
@@ -155,6 +157,7 @@ func (l porting) export(yield func(key string, value []byte) bool) {
 			Witnesses: p.Witnesses, Callers: p.Callers, Place: p.Place, ChecksCertificates: p.ChecksCertificates,
 			PatienceMs: p.PatienceMs, OpenOrders: p.OpenOrders, Closed: p.Closed, DryResult: p.DryResult,
 			Booked: book.Booked.GetCount(), BookedSum: book.Booked.GetSum(), LeftOut: book.LeftOut, Revoked: book.Revoked,
+			Unnamed: book.UnnamedMs > 0 || len(keysWith(l.store, paidPrefix+p.Name+"/")) > 0,
 		}
 		for _, id := range book.Drawn {
 			exported.Drawn = append(exported.Drawn, port.ID(id))
@@ -290,6 +293,9 @@ func (l porting) inheritPort(name string, p *exportedPort) error {
 	}
 	book := l.port(name)
 	book.LeftOut = p.LeftOut
+	if p.Unnamed {
+		book.UnnamedMs = max(l.clock.TimeMs, 1)
+	}
 	if p.DoubtedFrom != nil {
 		book.Doubt(*p.DoubtedFrom)
 	}

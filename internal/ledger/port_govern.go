@@ -142,7 +142,7 @@ func (l porting) checkRepair(book *orders.Book, repair *wire.PortRepair) *wire.F
 			return l.fault(contract.Invalid, reason.OrderInUse, id)
 		}
 	}
-	return l.checkForgotten(book, repair.Forgotten)
+	return l.checkForgotten(book, repair)
 }
 
 // inTheWayOf returns the id that keeps governance from placing an order, if there is one.

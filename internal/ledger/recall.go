@@ -147,8 +147,13 @@ func (l *strand) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 func (l *ids) succeed(key string, outcome *wire.Outcome, last, next *ledgerpb.Memo) {
 	l.dropBulk(key, last)
 	next.ExpiresMs, next.InTurn, next.OneByOne = last.ExpiresMs, last.InTurn, last.OneByOne
-	// An outage's backlog would otherwise overtake a waiting writer for as long as it drains, and new readers wait for both.
-	if outcome.Fault.GetCode() != contract.Unavailable {
+	// Calls that were refused in a crowd lose their age. They would otherwise overtake a waiting writer for as long as that backlog
+	// drains, and new readers wait for both.
+	switch code, crowds := outcome.Fault.GetCode(), l.has(rule.CrowdsRetryLast); {
+	case code == contract.Unavailable, crowds && code == contract.Overloaded:
+	case crowds && outcome.Fault.GetCause() == string(reason.Guessed):
+		next.Priority = l.clock.TimeMs*1000 - 1 // A tree that is older than its start makes no guess.
+	default:
 		next.Priority = last.Priority
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -22,6 +24,7 @@ func refusalOf(l *testbed.Ledger, proposal *wire.Proposal) string {
 func TestAnOldFormatTakesOnlyTheProposalsThatItGetsRight(t *testing.T) {
 	b := newCutWorld(t, nil).ledger("b")
 	file := must(b.Cut(b.Checkpoint(), ledger.CutTerms{}))
+	raw := &wire.RawIds{Prefixes: []string{"secret"}}
 	among := &wire.Changes{Parts: []*wire.Proposal{reconciled("c"), testbed.Acceptance(file)}}
 	for name, c := range map[string]struct {
 		proposal  *wire.Proposal
@@ -31,6 +34,7 @@ func TestAnOldFormatTakesOnlyTheProposalsThatItGetsRight(t *testing.T) {
 		"an expulsion":        {expulsion("b"), 6},
 		"a cut":               {testbed.Acceptance(file), 7},
 		"a cut among changes": {&wire.Proposal{Change: &wire.Proposal_Changes{Changes: among}}, 7},
+		"raw ids":             {&wire.Proposal{Change: &wire.Proposal_Activation{Activation: &wire.Activation{RawIds: raw}}}, 7},
 		"a fence":             {fence("b", 1), 7},
 		"a guess":             {settlement(&wire.Settlement{Root: "b", Serial: 1, Guess: true}), 7},
 	} {
@@ -108,4 +112,26 @@ func TestAHolderInFormatFiveAcceptsNoCutUntilItHasSwitched(t *testing.T) {
 	if _, atC := w.ledger("c").State()["s/k"]; !atC || !atB && len(w.ledger("b").Holds("", "a")) == 0 {
 		t.Errorf("c has applied the sale: %t, and b has: %t, or holds %v", atC, atB, w.holds())
 	}
+}
+
+func TestNoIDThatCouldProbeAHiddenKeyIsTakenInFormatSix(t *testing.T) {
+	w := cutWorld{newWorld(t, "a secret/1 {}", nil)}
+	for _, format := range []uint32{2, 3, 6} {
+		w.runIn(format)
+	}
+	a := w.ledger("a")
+	require.False(t, a.View().HoldsCallsBack())
+	w.activateWith(1, &wire.RawIds{Prefixes: []string{"secret"}})
+	delivered := func(id string) *wire.Delivery {
+		w.submit(w.call(id, "b", "call a [ put k 1 ]"))
+		return a.Undelivered([]*testbed.Ledger{w.ledger("b")})[0]
+	}
+	require.NoError(t, a.View().CheckRuns("secret-1"))
+	require.False(t, a.View().HoldsBack(delivered("secret-1"), testbed.Consortium))
+	for _, id := range []string{"secret/1", "secret/2"} {
+		require.ErrorContains(t, a.View().CheckRuns(id), "propose format")
+		require.True(t, a.View().HoldsBack(delivered(id), testbed.Consortium))
+	}
+	w.switchFormat("a")
+	require.False(t, a.View().HoldsCallsBack())
 }

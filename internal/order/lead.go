@@ -35,6 +35,8 @@ type Lead struct {
 	Reach time.Duration
 	// Heirless says that no other seat is up and willing to lead, or that too few are up to follow one.
 	Heirless bool
+	// Placing says that a new ledger has yet to move its first leader to a better placed seat, or to find that there is none.
+	Placing bool
 }
 
 // Planner is an Engine that can change its leader without losing a block.

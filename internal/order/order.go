@@ -34,6 +34,8 @@ type Block struct {
 	Trip time.Duration
 	// Proposer is the validator that offered this one the block as its leader, or zero if that is not known.
 	Proposer NodeKey
+	// Overtaken is how much longer than distance explains its proposal came after another follower's vote for it, or 0.
+	Overtaken time.Duration
 	// Signed is the digest that was recorded for this height before the engine was opened, or nil.
 	Signed []byte
 	// Anticipated is set only by a Replayer, for a block that its log does not prove final.
@@ -77,6 +79,12 @@ type Application interface {
 type Network interface {
 	// Send does not block, and keeps the message, which must not change afterwards.
 	Send(to NodeKey, message []byte)
+}
+
+// LazyNetwork is a Network that can save a write.
+type LazyNetwork interface {
+	// SendWithin may wait so long to share a write with a later message to the same peer.
+	SendWithin(to NodeKey, message []byte, within time.Duration)
 }
 
 // Pace is what a validator has measured for itself of how fast its ledger can be. An engine takes its timeouts from

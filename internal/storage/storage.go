@@ -26,7 +26,7 @@ const MostBytes = 256 << 20
 type Config struct {
 	// Location is a folder that exists, or an address such as https://s3.example/bucket/prefix?region=eu-west-1.
 	Location string
-	// CredentialsFile holds the access key and the secret key for an address, with white space between them.
+	// CredentialsFile holds the access key and the secret key for an address, and any session token, with white space between them.
 	CredentialsFile string
 	// KeyFile, if it is set, holds a key of the age format. With its public half alone, objects can be written but not read.
 	KeyFile string
@@ -140,6 +140,12 @@ func (s *Storage) Get(ctx context.Context, name string) ([]byte, error) {
 		data, err = s.key.Load().decrypt(data)
 	}
 	return data, s.explain("reading", name, err)
+}
+
+// GetStored returns an object as it is stored, and no more of it than so many bytes. It is for a caller with keys of its own.
+func (s *Storage) GetStored(ctx context.Context, name string, most int64) ([]byte, error) {
+	stored, err := s.getStored(ctx, name, most)
+	return stored, s.explain("reading", name, err)
 }
 
 func (s *Storage) getStored(ctx context.Context, name string, most int64) ([]byte, error) {

@@ -33,7 +33,7 @@ func (r Runtime) Spread(threads, jobs int, do func(thread, job int)) {
 		}
 	}
 	for thread := 1; thread < min(threads, jobs); thread++ {
-		go work(thread)
+		go withRoom(func() { work(thread) })
 	}
 	work(0)
 	undone.Wait()

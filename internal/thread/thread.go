@@ -64,7 +64,7 @@ func (r Runtime) Go(run func()) {
 	if r.Simulator != nil {
 		r.Simulator.Go(run)
 	} else {
-		go run()
+		go withRoom(run)
 	}
 }
 
@@ -73,7 +73,7 @@ func (r Runtime) AfterFunc(delay time.Duration, run func()) Timer {
 	if r.Simulator != nil {
 		return r.Simulator.AfterFunc(delay, run)
 	}
-	return time.AfterFunc(delay, run)
+	return time.AfterFunc(delay, func() { withRoom(run) })
 }
 
 // Sleep waits for a time, or for a signal if that is not nil. It reports false if the context ends first.

@@ -3,30 +3,14 @@ package validator
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"math"
-	"net"
-	"net/http"
-	"net/http/pprof"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"harbourline.example/calltree/internal/order"
-	"harbourline.example/calltree/internal/validator/lobby"
+	"harbourline.example/calltree/internal/validator/admin"
 	"harbourline.example/calltree/wire"
-)
-
-const (
-	adminHeaderTimeout = 10 * time.Second
-	adminIdleTimeout   = time.Minute
-	adminHeaderBytes   = 16 << 10
-	// Nobody shows a key here, so every connection stays in the lobby.
-	adminConnections = 32
-	adminBytes       = 1 << 20
-	adminScrapes     = 4 // of the metrics at once
 )
 
 // Health is what the admin listener says at /health.
@@ -60,12 +44,19 @@ type Health struct {
 	// Unlinked names the other seats of its own ledger that have not answered it for some seconds.
 	Unlinked []string `json:"unlinked,omitempty"`
 
+	// Links are those to the other seats, and any to other ledgers that are relayed or lose packets.
+	Links []*wire.LinkStatus `json:"links,omitempty"`
+	// Vitals is what it has lately measured of its own machine.
+	Vitals *wire.Vitals `json:"vitals,omitempty"`
+
 	lead order.Lead
 }
 
 func (n *node) health() Health {
 	health := n.standing()
 	health.Warnings, health.Unlinked = n.warnings(), n.mesh.SilentSeats(time.Now().Add(-unlinkedAfter))
+	health.Links = n.links()
+	health.Vitals = n.vitals.latest.Load()
 	if silent := n.unreachable.Load(); silent != nil {
 		health.Unreachable = *silent
 	}
@@ -92,6 +83,9 @@ func (n *node) standing() Health {
 			}
 			if r.shownCut.Load() || n.backups.ended.Load() {
 				health.Stalled = endedByShownCut
+			}
+			if words := n.backups.lastWords.Load(); words != nil {
+				health.Stalled = "it is stopping: " + words.cause.Error()
 			}
 			health.Ready = health.Stalled == ""
 		}
@@ -129,37 +123,8 @@ func (c *Config) serveAdmin(ctx context.Context, check func() Health, metrics pr
 	if err != nil {
 		return err
 	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /health", func(w http.ResponseWriter, _ *http.Request) {
+	return admin.Serve(ctx, listener, admin.Handler(func() (any, bool) {
 		health := check()
-		w.Header().Set("Content-Type", "application/json")
-		if !health.Ready {
-			w.WriteHeader(http.StatusServiceUnavailable)
-		}
-		_ = json.NewEncoder(w).Encode(health) // Only the asker can make this fail.
-	})
-	mux.HandleFunc("GET /live", func(http.ResponseWriter, *http.Request) {})
-	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{MaxRequestsInFlight: adminScrapes}))
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	return serveLocally(ctx, listener, mux)
-}
-
-// serveLocally serves plain HTTP to operators, with bounds on what a stranger can hold.
-func serveLocally(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: adminHeaderTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: adminHeaderBytes,
-		ConnState: func(conn net.Conn, state http.ConnState) {
-			if state == http.StateIdle {
-				conn.(*lobby.Conn).Settle()
-			}
-		},
-	}
-	listener = lobby.Listen(listener, lobby.Room{Places: adminConnections, Bytes: adminBytes})
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+		return health, health.Ready
+	}, metrics))
 }

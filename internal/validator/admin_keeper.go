@@ -3,6 +3,7 @@ package validator
 import (
 	"context"
 
+	"harbourline.example/calltree/internal/validator/admin"
 	"harbourline.example/calltree/wire"
 )
 
@@ -17,7 +18,7 @@ func (c *Config) serveKeepersAdmin(ctx context.Context, seats *wire.ValidatorSet
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		if err := c.serveAdmin(ctx, func() Health { return health }, processMetrics()); err != nil {
+		if err := c.serveAdmin(ctx, func() Health { return health }, admin.Metrics()); err != nil {
 			c.Log.Warn("this keeper serves no health and metrics", "error", err)
 		}
 	}()

@@ -47,7 +47,9 @@ func (b backend) Health() *wire.HealthResponse {
 
 func (n *node) diagnose(reply *wire.HealthResponse) {
 	h := n.health()
+	reply.Vitals = h.Vitals
 	reply.Warnings, reply.Unreachable, reply.Unlinked = h.Warnings, h.Unreachable, h.Unlinked
+	reply.Links = h.Links
 	if r := n.current.Load(); r != nil {
 		reply.Unmet, reply.NoBackup = n.unmet(r.driver.View()), n.backups.none.Load()
 		reply.UnprovedBackups = n.unprovedBackups()
@@ -82,6 +84,7 @@ func (b backend) Submit(requests []pool.Request) []bool {
 	for _, took := range taken {
 		if !took {
 			b.metrics.declined.Inc()
+			b.vitals.declined.Store(true)
 		}
 	}
 	return taken

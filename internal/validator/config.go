@@ -83,6 +83,8 @@ type Config struct {
 
 	// Prioritise, if it is set, is told often how much the ledger waits for this validator. It must not block.
 	Prioritise func(process.Urgency)
+	// Executed, if it is set, is told the CPU time of each block. It does not block.
+	Executed func(work time.Duration)
 
 	// StopPatience is how long it waits for its disk when it stops. It is 10 s if zero.
 	StopPatience time.Duration

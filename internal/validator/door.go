@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/google/renameio/v2"
+
+	"harbourline.example/calltree/internal/validator/admin"
 )
 
 // A running validator takes its operator's orders on a loopback port, from whoever shows the secret in doorFile. So they are open
@@ -33,7 +35,7 @@ func (n *node) serveOperator(ctx context.Context) error {
 	orders := http.NewServeMux()
 	orders.HandleFunc("GET /{$}", n.serveBackup)
 	orders.HandleFunc("POST "+asidePath, n.serveAside)
-	return serveLocally(ctx, listener, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+	return admin.Serve(ctx, listener, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte(secret)) != 1 {
 			http.Error(w, "the secret is wrong", http.StatusForbidden)
 			return

@@ -64,6 +64,9 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, delivered time.Ti
 	done = &driver.Executed{Result: result, At: time.Now(), Work: r.crew.End(time.Since(began), own)}
 	done.Contention, r.final = r.contention.read(done.At), make(chan struct{})
 	r.unfinal = append(r.unfinal, r.final)
+	if r.Executed != nil {
+		r.Executed(done.Work)
+	}
 	r.store.Crowded(r.driver.Crowding())
 	if result.Checkpoint {
 		done.State = &checkpoint{

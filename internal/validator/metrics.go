@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"harbourline.example/calltree/internal/validator/admin"
 	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/store"
@@ -51,7 +51,7 @@ type outcomeKind struct {
 }
 
 func newMetrics(n *node) *metrics {
-	m := &metrics{registry: processMetrics(), counters: map[outcomeKind]prometheus.Counter{}}
+	m := &metrics{registry: admin.Metrics(), counters: map[outcomeKind]prometheus.Counter{}}
 	labelled := prometheus.WrapRegistererWith(prometheus.Labels{"ledger": n.ledgerName, "validator": n.Name}, m.registry)
 	registerer := prometheus.WrapRegistererWithPrefix("calltree_", labelled)
 	registerer.MustRegister(gauges{n})
@@ -132,6 +132,18 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 			s.put("link_down", "1 if another seat of the ledger has not answered this one for 10 s.", flag(down), "to", seated.Name)
 		}
 	}
+	for _, link := range health.Links {
+		to := []string{"to", link.To, "to_ledger", link.Ledger}
+		s.put("link_round_trip_seconds", "The round trip to another validator, by the way that messages take.",
+			float64(link.RoundTripUs)/1e6, to...)
+		s.put("link_loss_ratio", "The share of packets to it that were lately sent again.", float64(link.LossPermille)/1000, to...)
+		s.put("link_relayed", "1 if messages to it go by way of a third validator.", flag(link.Via != ""), to...)
+	}
+	if set := g.mesh.Validators(g.ledgerName); set != nil {
+		s.put("spare_seats", "How many more seats may fail before the ledger stops, going by those that answer this validator.",
+			float64(set.Seats()-set.Quorum()-len(health.Unlinked)))
+	}
+	s.vitals(&g.vitals)
 	certificates, signatures := g.verifier.Work()
 	s.put("checks_total", "Signature checks made.", float64(certificates.Checks), "of", "certificates")
 	s.put("checks_total", "Signature checks made.", float64(signatures.Checks), "of", "signatures")
@@ -212,10 +224,4 @@ func flag(set bool) float64 {
 		return 1
 	}
 	return 0
-}
-
-func processMetrics() *prometheus.Registry {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return registry
 }

@@ -48,6 +48,7 @@ type node struct {
 	newEngine  order.Factory
 	verifier   *certify.Verifier
 	metrics    *metrics
+	vitals     vitals
 	mesh       *mesh.Mesh
 	network    mesh.Sender
 	sendAll    func(...mesh.Message)
@@ -185,7 +186,7 @@ func (n *node) run(ctx context.Context) error {
 	n.api = api.New(api.Config{
 		Consortium: n.consortium, Ledger: n.ledgerName, Verifier: n.verifier, Backend: backend{n}, NextBlock: n.nextBlock,
 		Fate: n.fate, Stranded: n.stranded, OwnDiskFull: n.ownDiskFull, Speaks: n.speaks, Diagnose: n.diagnose,
-		Show: n.show, Lacks: n.lacks, Keys: keys, Survey: n.survey,
+		Show: n.show, Lacks: n.lacks, Keys: keys, Survey: n.survey, Allowance: n.allowance, Report: n.report,
 	})
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -196,6 +197,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return api.Serve(ctx, clients, n.Keys.Node, n.api, n.Interceptors...) })
 	group.Go(func() error { return n.awaitRetirement(ctx) })
 	group.Go(func() error { return n.logWarnings(ctx) })
+	group.Go(func() error { return n.watchVitals(ctx) })
 	group.Go(func() error { return n.indexKeys(ctx, keys) })
 	group.Go(func() error { return n.watchReach(ctx) })
 	group.Go(func() error { return n.seekUnreachable(ctx) })
@@ -307,10 +309,14 @@ func (n *node) stranded() bool {
 
 // channel is the mesh as one of its users sees it.
 type channel struct {
-	network mesh.Sender
+	sendAll func(...mesh.Message)
 	channel mesh.Channel
 }
 
-func (n *node) channel(c mesh.Channel) order.Network { return channel{n.network, c} }
+func (n *node) channel(c mesh.Channel) order.Network { return channel{n.sendAll, c} }
 
-func (c channel) Send(to order.NodeKey, message []byte) { c.network.Send(to, c.channel, message) }
+func (c channel) Send(to order.NodeKey, message []byte) { c.SendWithin(to, message, 0) }
+
+func (c channel) SendWithin(to order.NodeKey, message []byte, within time.Duration) {
+	c.sendAll(mesh.Message{To: to, Channel: c.channel, Bytes: message, Within: within})
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -185,7 +186,10 @@ func TestAMembersCutHoldsALedgerOnlyWithABlockFromAfterIt(t *testing.T) {
 	c.ready(up...)
 
 	c.must(witness.Show(c.ctx, "main", file.Handovers))
-	c.add(0)
+	for range 5 { // The ledger then has a block of its own at the cut's height.
+		c.add(0)
+	}
+	c.must(witness.Show(c.ctx, "main", file.Handovers))
 	if witness.Show(c.ctx, "main", []*wire.Certificate{witness.Seen()["main"]}) == nil {
 		t.Error("a block from after the cut contradicts nothing")
 	}
@@ -241,9 +245,12 @@ func TestAClientIsToldThatAPrunedBlockCannotBeCompared(t *testing.T) {
 		v.ArchiveBytes = 1
 	}
 	isCompared := func(shown *wire.Certificate) bool {
-		compared, err := c.client.Compare(c.ctx, "main", []*wire.Certificate{shown})
+		err := c.client.Show(c.ctx, "main", []*wire.Certificate{shown})
+		if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodePruned {
+			return false
+		}
 		c.must(err)
-		return compared
+		return true
 	}
 	c.runCalls(up, 1)
 	first := c.client.Seen()["main"]
@@ -259,5 +266,62 @@ func TestAClientIsToldThatAPrunedBlockCannotBeCompared(t *testing.T) {
 	}
 	if c.add(0); !isCompared(c.client.Seen()["main"]) {
 		t.Error("the last block is not compared")
+	}
+}
+
+func TestABlockThatHasMovedToStorageIsCompared(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	c.runCalls(c.seats, 1)
+	first := c.client.Seen()["main"]
+	c.coolAll()
+	c.must(c.client.Show(c.ctx, "main", []*wire.Certificate{first}))
+}
+
+func TestAFollowerShowsALedgerTheBlocksThatItHasLost(t *testing.T) {
+	followers := map[string]func(*cluster, *client.Client, func()){
+		"of events": func(c *cluster, reader *client.Client, heard func()) {
+			for entry, err := range reader.History(c.ctx, alice, "main", client.Range{Follow: true}) {
+				if err == nil && entry.GetOutcome() != nil {
+					heard()
+				}
+			}
+		},
+		"of changes": func(c *cluster, reader *client.Client, heard func()) {
+			for block, err := range reader.Changes(c.ctx, alice, "main", client.ChangeRange{Follow: true}) {
+				for n := 0; err == nil && n < len(block.Deals); n++ {
+					heard()
+				}
+			}
+		},
+	}
+	for name, follow := range followers {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, "simplex")
+			up := c.seats[:seven.Quorum]
+			c.runCalls(up, 1)
+			reader := c.changeClient()
+			var calls atomic.Int64
+			go follow(c, reader, func() { calls.Add(1) })
+			c.start(up...)
+			c.until("the follower has begun", func() bool { return calls.Load() == 1 })
+			c.stopTogether(up...) // The images have the block that its session has seen.
+			putBack := c.takeImages(up...)
+			c.start(up...)
+			for range 3 {
+				c.add(0)
+			}
+			c.until("the follower has the calls", func() bool { return calls.Load() == 4 })
+			c.stopTogether(up...)
+			putBack()
+			c.changeClient()
+			c.start(up...)
+			for _, v := range up {
+				if <-v.ended; !errors.Is(v.err, blockpath.ErrRolledBack) {
+					t.Error(v.Name, "has stopped with", v.err)
+				}
+			}
+		})
 	}
 }

@@ -45,6 +45,7 @@ type backupWait struct {
 	ended atomic.Bool
 	// contradicted says that the validator has been shown a lost block, and is about to stop.
 	contradicted atomic.Bool
+	lastWords    atomic.Pointer[lastWords]
 	// none says that the ledger is known to have no backup.
 	none atomic.Bool
 	// unproved names the shippers that keep an old ledger from its switch (put_back_switch.go).

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"harbourline.example/calltree/wire"
 )
 
 // A ledger notices that a peer is missing only when a tree needs it, and never notices that one validator alone is cut off from
@@ -134,4 +136,13 @@ func (n *node) cutOffFrom() []string {
 		return *names
 	}
 	return nil
+}
+
+func (n *node) links() (links []*wire.LinkStatus) {
+	for _, l := range n.mesh.Links() {
+		links = append(links, &wire.LinkStatus{
+			Ledger: l.Ledger, To: l.Name, Up: l.Up, Via: l.Via, RoundTripUs: l.Trip.Microseconds(), LossPermille: uint32(l.Loss * 1000),
+		})
+	}
+	return links
 }

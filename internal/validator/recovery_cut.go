@@ -1,14 +1,17 @@
 package validator
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"slices"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
@@ -23,6 +26,10 @@ import (
 type CutRequest struct {
 	// File is drafted if it does not exist, is signed while it lacks signatures, and is entered once it has them all.
 	File string
+	// Approvers sign for the seats that have them. Any other approver signs the file afterwards.
+	Approvers []crypto.Signer
+	// Attached has the approver that each validator's own operator has named, by the validator's name. A cut may give it no other.
+	Attached map[string][]byte
 	// The rest is only for a draft. Seats are the newcomers that take the places of lost validators.
 	Seats map[int]*wire.Validator
 	// Sites are theirs.
@@ -66,8 +73,11 @@ func (r *recoverer) recoverByCut(ctx context.Context, show func(*Findings)) erro
 func (r *recoverer) draftCut(ctx context.Context) error {
 	set := cmp.Or(r.newest, r.Validators[0].Ledger.GetValidators())
 	r.config.Uncertified, r.config.Anticipated = true, len(r.voters) > set.Seats()-set.Quorum()
-	shown := r.shownHandovers()
-	err := r.rebuildWithinCuts(ctx, shown)
+	if err := r.rebuildToTheEnd(ctx); err != nil {
+		return err
+	}
+	shown := r.handoversToFollow()
+	err := r.keepWithinCuts(ctx, shown)
 	if err == nil && r.rebuilt.Presumed && !r.mayPresume() {
 		r.config.Anticipated = false
 		err = r.rebuild(ctx)
@@ -87,6 +97,16 @@ func (r *recoverer) draftCut(ctx context.Context) error {
 	return r.refuseEntered()
 }
 
+// handoversToFollow returns the chain that a new cut extends, once one history has been rebuilt. A cut that has been left out
+// is in it only if one of these validators has entered that, since none goes back to an earlier epoch.
+func (r *recoverer) handoversToFollow() []*wire.Certificate {
+	shown := r.shownHandovers()
+	for _, p := range r.patients {
+		shown = append(shown, p.notedHandovers()...)
+	}
+	return r.rebuilt.Chain(shown)
+}
+
 // rebuildToTheEnd is rebuild, with a last block that is a handover whose certificate is lost.
 func (r *recoverer) rebuildToTheEnd(ctx context.Context) error {
 	if err := r.rebuild(ctx); err != nil || r.config.Settled != nil {
@@ -100,13 +120,10 @@ func (r *recoverer) rebuildToTheEnd(ctx context.Context) error {
 	return r.rebuild(ctx)
 }
 
-// rebuildWithinCuts leaves out the blocks that a cut among some handovers has given up, unless the signers have decided already.
-func (r *recoverer) rebuildWithinCuts(ctx context.Context, shown []*wire.Certificate) error {
-	if err := r.rebuildToTheEnd(ctx); err != nil || r.config.Settled != nil {
-		return err
-	}
+// keepWithinCuts leaves out the blocks that a cut among some handovers has given up, unless the signers have decided already.
+func (r *recoverer) keepWithinCuts(ctx context.Context, shown []*wire.Certificate) error {
 	kept, revives := r.rebuilt.Revives(shown)
-	if !revives {
+	if !revives || r.config.Settled != nil {
 		return nil
 	}
 	r.config.UpTo = kept
@@ -170,7 +187,10 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 		}
 		r.addSetAside()
 	}
-	if err := r.rebuildWithinCuts(ctx, r.Draft.File.Handovers); err != nil {
+	if err := r.rebuildToTheEnd(ctx); err != nil {
+		return err
+	}
+	if err := r.keepWithinCuts(ctx, r.Draft.File.Handovers); err != nil {
 		return err
 	}
 	if err := r.rebuilt.MatchCut(r.Draft.Header); err != nil || r.Draft.Missing() == 0 {
@@ -185,19 +205,29 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 
 // signCut signs with each key that has a seat and may, until there are enough.
 func (r *recoverer) signCut() error {
+	keys, err := r.approvalKeys()
+	if err != nil {
+		return err
+	}
 	for _, p := range r.patients {
 		verdict := Verdict{Validator: p.Name, Fate: Awaiting}
 		seat := p.seatIn(r.Draft.Ending)
 		if r.Draft.Missing() > 0 && seat >= 0 && !slices.Contains(r.Draft.Signed, seat) {
+			if err := r.checkOwnApprover(p, seat); err != nil {
+				return err
+			}
 			if !r.DryRun {
 				if err := p.noteSignedCut(r.Draft.Epoch); err != nil {
 					return err
 				}
 			}
-			if err := r.Draft.Sign(p.Keys.Node); err != nil {
-				return err
+			verdict.NeedsApprover = keys[seat] == nil
+			if !verdict.NeedsApprover {
+				if err := r.Draft.Sign(keys[seat]); err != nil {
+					return err
+				}
+				verdict.Signs, r.unwritten = true, true
 			}
-			verdict.Signs, r.unwritten = true, true
 		}
 		r.Verdicts = append(r.Verdicts, verdict)
 	}
@@ -209,6 +239,41 @@ func (r *recoverer) signCut() error {
 		}
 	}
 	return nil
+}
+
+// checkOwnApprover keeps a drafter from giving a signer's seat a key of the drafter's own.
+func (r *recoverer) checkOwnApprover(p *patient, seat int) error {
+	stays := p.seatIn(r.Draft.Next)
+	if stays < 0 {
+		return nil
+	}
+	key := r.Draft.Next.Validators[stays].ApproverKey
+	if !bytes.Equal(key, r.Draft.Ending.Validators[seat].ApproverKey) && !bytes.Equal(key, r.Cut.Attached[p.Name]) {
+		return fmt.Errorf("the cut gives %s the approver %x, which its own public file does not name", p.Name, key)
+	}
+	return nil
+}
+
+// approvalKeys returns the keys at hand that sign for the validators' seats. An approver that the cut does not know shows that
+// the sources lack a handover, so the node key does not sign in its place.
+func (r *recoverer) approvalKeys() (map[int]crypto.Signer, error) {
+	keys, ending := map[int]crypto.Signer{}, r.Draft.Ending
+	for _, p := range r.patients {
+		keys[ending.ApprovingSeat(p.key())] = p.Keys.Node
+	}
+	for _, approver := range r.Cut.Approvers {
+		key, err := identity.PublicKey(approver)
+		if err != nil {
+			return nil, err
+		}
+		seat := ending.ApprovingSeat(key)
+		if seat < 0 && r.Draft.Missing() > 0 {
+			return nil, fmt.Errorf("the key %x approves for no seat in epoch %d, which the cut ends. If it was enrolled later, draft "+
+				"another cut, in a new file, with --receipts of the ledger's last epoch", key, ending.Epoch)
+		}
+		keys[seat] = approver
+	}
+	return keys, nil
 }
 
 // noteEntered makes a folder count as sound, since its validator has cast no vote in the new epoch.

@@ -243,7 +243,7 @@ func (r *recoverer) leaveOut(ctx context.Context, holders []holder) {
 		if !slices.Contains(r.LeftOut, h.name) {
 			r.LeftOut = append(r.LeftOut, h.name)
 		}
-		if h.standing == recovery.Forked && !slices.Contains(r.forks, h.name) {
+		if h.standing.NeedsCut() && !slices.Contains(r.forks, h.name) {
 			r.forks = append(r.forks, h.name)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/validator/blockpath"
 )
 
@@ -35,17 +36,20 @@ func (n *node) warnings() []string {
 			warnings = append(warnings, unreached)
 		}
 		if lag := m.Lag(); lag > 0 {
-			warnings = append(warnings, fmt.Sprintf("this validator executes blocks %v after the others: its disk or its CPU is slow",
+			warnings = append(warnings, fmt.Sprintf(reason.Lagging+"%v after the others: its disk or its CPU is slow",
 				lag.Round(time.Millisecond)))
 		}
 		for _, name := range m.CutOffFrom(now) {
 			warnings = append(warnings, "this validator cannot reach the leader of "+name+": check routes and firewalls at both ends")
 		}
 		if cause := m.Limp(); cause != "" {
-			warnings = append(warnings, "this validator declines to lead, because "+cause)
+			warnings = append(warnings, reason.Declining+cause)
 		}
 		ahead = m.Ahead(now)
 	})
+	if err := r.driver.SignerError(); err != nil {
+		warnings = append(warnings, fmt.Sprintf("this validator does not vote, because its key fails to sign: %.200s", err))
+	}
 	warnings = append(warnings, r.shipping.warnings()...)
 	if cold := r.archive.Warning(); cold != "" {
 		warnings = append(warnings, cold)

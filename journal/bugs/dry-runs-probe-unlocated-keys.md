@@ -17,5 +17,6 @@ From format 7 it refuses, with a cause of its own, unless a signer may read the 
 
 **Tests.** `TestADryRunProbesNoHiddenKeyWhileRawIDsAreUnlocated`, `TestACallProbesNoHiddenKeyWhileRawIDsAreUnlocated` and `TestACallProbesNoHiddenKeyAmongTheRawIDs` in `internal/ledger`.
 
-**What is left.** Format 6 still tells, and `TestACallInFormatSixProbesNoHiddenKeyAmongTheRawIDs` is expected to fail. Only execution shows which key an id spells.
-To keep the probes out of their blocks, validators would have to refuse every id with a mark, which would stop honest calls during an upgrade. A peer's calls would still get through.
+**Format 6** would still tell, and only execution shows which key an id spells. So on a ledger in format 6 that has such prefixes, validators keep every id with a mark out of their blocks,
+and take no proposal that names new prefixes. A peer's call with such an id waits for the switch, or until its root can no longer pass the answer on. That stops honest calls
+with such ids between the upgrade and the switch, which the changelog says. `TestNoIDThatCouldProbeAHiddenKeyIsTakenInFormatSix` tests it.

@@ -1,11 +1,13 @@
-# A receipt of a lost block can make sound folders look damaged
+# A receipt of a lost block made sound folders look damaged
 
-**Found by** [the search of disasters](../two-histories.md#the-search), in 2 of 110 runs, with the seeds 51 and 118. It depends on timing, and is open.
+**Found by** [the search of disasters](../two-histories.md#the-search), in 2 of 110 runs, with the seeds 51 and 118.
 
-**How it shows.** A ledger is put back, orders a block, and is stopped by a witness before it signs that. `recover` is given a receipt of the lost block at that same height.
-It refuses with "a source is damaged", where it should list two histories. Nothing is lost.
+**How it showed.** A ledger was put back, ordered a block, and was stopped by a witness before it signed that. `recover` was given a receipt of the lost block at that same height.
+It refused with "a source is damaged", where it should have listed two histories. Nothing was lost.
 
-**Cause.** The folders have no certificate of their block, so the replay tries the receipt's, and takes the mismatch for a forged log.
+**Cause.** The folders had no certificate of their block, so the replay tried the receipt's, and took the mismatch for a forged log. It depended on timing, since a block that had been signed
+in time had a certificate of its own, which the replay prefers.
 
-**Test.** [This one](../paths/lost-receipt-makes-folders-look-damaged.patch) showed it in 3 of 15 runs, and two histories in the rest. What decides that is not known, so it cannot be
-an expected failure yet.
+**Fix.** A header names its payload. A certificate from outside the sources is used only for that payload, so the comparison of histories meets the difference.
+
+**Test.** `TestAReceiptOfALostBlockMakesNoFolderLookDamaged` takes the certificates away, and so meets the case every time.

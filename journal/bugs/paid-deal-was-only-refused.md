@@ -5,8 +5,10 @@
 **How it showed.** Cuts of both its root and the port's ledger lost a deal that the outside system had paid. After the repair, the port's ledger named it as split. Sent again,
 it was not paid twice, but it was refused as `unavailable`, which says that it has changed nothing and may work later.
 
-**Fix.** Both SDKs report the cause `port_paid` as a split if the root has had a cut, and do not retry it. The explorer, an inbox and the status of an old id still say refused. Telling the root at the repair would be better, since its own status of the id still says nothing
-until the call is sent again. That needs a message between ledgers, and has not been built.
+**Fix.** A root that has had a cut decides the id as split when a participant answers `port_paid`, just as it does when a peer lists a lost commit. Every interface reads that
+outcome. A first fix had both SDKs reinterpret the refusal, which left the explorer, the inbox and the brief status wrong. It has been taken out.
 
-**The checker.** It compared the histories after sending splits again, on the ground that a repeat adds nothing. Such a refusal is a new entry, so these calls are now sent after the comparison.
-They must still be answered as split, by a repeat or by that very refusal.
+**What is left.** The root has no record of the id until the call is sent again. Telling it at the repair needs a message between ledgers.
+
+**Tests.** `TestNoDealThatCouldBeAnUnnamedPaymentIsPaid`, and `tools/faults/paid-deal-is-only-refused.sh`. `tools/promises` sends such calls again only after it has compared the
+histories, since each adds an entry at its root.

@@ -7,6 +7,6 @@ fired again, and was paid for a second time.
 each id as split. If the root is another ledger, the port refuses that id for good. A repair does the same for an order that the ledger has
 cancelled after its cut, and that is confirmed outside.
 
-**Limit.** Only the terms of a port with callers name a deal.
+Only the terms of a port with callers name a deal. [Another rule](unnamed-payment-is-paid-again.md) covers the rest.
 
 **Test.** `port_forgotten_test.go`, and `tools/faults/ports-cut-pays-twice-outside.sh`.

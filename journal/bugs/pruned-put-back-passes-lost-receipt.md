@@ -6,9 +6,12 @@
 
 **Cause.** A validator with no block to compare found no contradiction, and the client counted that as agreement.
 
-**Fix.** A validator says on request that it could not compare. `verify` prints a note unless f + 1 have the block. It still exits with 0, since every old receipt of a ledger
-that prunes is in the same state.
+**Fix.** A validator says on request that it could not compare, after looking in its storage too. Unless f + 1 have the block, `Client.Show` fails with `pruned`, and so do `verify` and
+the gateway. At first `verify` only printed a note, and the gateway passed the receipt.
 
-**Limit.** History in storage is not read for this, since a slow storage would hold up every client's session. The gateway's answer has no place for the note. The guarantees say both.
+**Cost.** A genuine old receipt of a ledger that prunes is in the same state. It passes with `--trust`, or once a handover has given it an anchor, which proves its place in the history.
 
-**Test.** `TestAClientIsToldThatAPrunedBlockCannotBeCompared`.
+**Followers.** `events --follow` and `changes --follow` read blocks that no session sees, so a ledger that had lost those was never shown them. A reader whose place the ledger lacks now
+shows the last certificate that bore out its reading. One that is started from a cursor has no certificate, and only reports a foreign cursor.
+
+**Tests.** `TestAClientIsToldThatAPrunedBlockCannotBeCompared`, `TestABlockThatHasMovedToStorageIsCompared` and `TestAFollowerShowsALedgerTheBlocksThatItHasLost`.

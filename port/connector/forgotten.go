@@ -34,7 +34,7 @@ func (w Witness) nameForgotten(ctx context.Context, audit *Audit, inGaps []Hold,
 			continue
 		}
 		finding, call := Finding{Kind: Forgotten, Hold: &hold}, new(port.Call)
-		by := "its terms name no deal, so find that deal and see that it is not sent again"
+		by := "its terms name no deal, so find that in your own records"
 		// A contract's own terms may have been chosen by its caller.
 		passedOn := len(audit.Status.GetPort().GetCallers()) > 0
 		if passedOn && json.Unmarshal(hold.Terms, call) == nil && len(call.Signers) > 0 {

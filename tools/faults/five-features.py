@@ -327,10 +327,13 @@ def audit():
 
 def repair_port():
     """Does what the manual says about each finding, until the books reconcile."""
+    unnamed = False
     for turn in range(8):
         found = eventually("the port can be audited", audit)
         findings = found.get("findings") or []
         if found["reconciles"]:
+            if unnamed:  # An orphan is confirmed only if its deal stands on its root, so there is none to name with --paid.
+                govern("port-repair", "b", "core", "--all-named")
             return
         Path(f"audit{turn}.json").write_text(json.dumps(found))
         say(f"the audit names {dict(collections.Counter(f['kind'] for f in findings))}")
@@ -343,6 +346,7 @@ def repair_port():
                 repairs += ["--confirm" if stands and not twice else "--cancel", f["id"]]
             elif f["kind"] == "split" and f.get("state") == "confirmed":
                 repairs += ["--confirm", f["id"]]
+        unnamed = unnamed or "--confirm" in repairs
         if any(f["kind"] == "forgotten" for f in findings):
             repairs += ["--forgotten", f"audit{turn}.json"]
         if any(f["kind"] == "lost" or f["kind"] == "split" and f.get("state") == "unknown" for f in findings):

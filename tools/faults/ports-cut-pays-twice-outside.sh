@@ -56,6 +56,13 @@ if [ -n "$TIMER" ]; then
   await 60 '"$C" timers a --as auditor 2>&1 | grep -q "^0 timers"'
   sleep 3
 else
+  if [ -n "${OWN:-}" ] && [ -z "$CONTROL" ]; then # The audit cannot tell which deal that was, so the operators must.
+    await 60 'audit; jq -e ".stopped | not" audit.json >/dev/null' || fault "the port stays stopped"
+    "$C" call a/shop.sell '{"title": "second"}' --id second --as alice --patience 2s >out 2>&1
+    grep -q 'may have carried out' out || fault "before its deal is named, the sale gets: $(<out)"
+    ! "$C" health --as auditor >health 2>&1 && grep -q all-named health || fault "health says: $(<health)"
+    govern port-repair a core --paid a/alice/second --all-named
+  fi
   sale second; echo "Sending it again ends with $?: $(head -n 1 out)"
 fi
 audit; cat audit.json

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A lone ledger with no backup is put back to before a payment, runs on until archive_mib has pruned that height, and is restarted.
-# It can then compare nothing, so `verify` must not pass the lost receipt without saying so. CONTROL=1: nothing is pruned.
+# It can then compare nothing, so `verify` must not pass the lost receipt. CONTROL=1: nothing is pruned.
 SEATS=4 UNSHIPPED=1 CALLTREE=${1:-${CALLTREE:-}}
 [ -n "${CONTROL:-}" ] || SETTING='archive_mib = 1'
 source "$(dirname "$0")/operators.inc"
@@ -27,5 +27,5 @@ says events a --as bob --from "$height.0"
 stop $all
 start $all
 run health --as auditor --wait 60s
-"$calltree" verify receipt --network net >out 2>notes && [ ! -s notes ] && fault "verify passes the lost payment in silence: $(cat out)"
+"$calltree" verify receipt --network net >out 2>notes && fault "verify passes the lost payment: $(cat out notes)"
 echo "ok: $(tail -n 1 notes | cut -c1-200)"

@@ -5,7 +5,7 @@
 . "$(dirname "$0")/standalone.inc"
 bucket; prepare; launch; fill 75; sleep 12
 rate=100000; [ -z "$CONTROL" ] || rate=200000; echo rate $rate >trouble
-size=$(du -sb v0/data/archive | cut -f1); ((size < 12000000)) || bad "the history has $size bytes"
+size=$(du -sb v0/data/archive | cut -f1); ((size > 8 << 20 && size < 12000000)) || bad "the history has $size bytes"
 signal TERM v0; ship_to_bucket v0; start v0; began=$SECONDS; healthy
 within 190 above v0 backup_height 0 && ok "$size bytes of history and a checkpoint were shipped in $((SECONDS - began)) s"
 grep 'cannot ship' v0.log | tail -1; grep -E 'given up|history/' proxy.log

@@ -61,8 +61,11 @@ found a b
 control || BIN=$C
 down TERM b{0..6}; up b{0..6}
 for _ in {1..60}; do "$BIN" list b/t/k/ --as auditor >out 2>&1 && break; sleep 0.5; done
-must commits a 20 b
-before=$(median 4 a b)
+if control; then
+  must commits a 20 b
+elif commits a 20 b; then # On this release b runs no call until it has switched, but it still takes a's batches and answers them.
+  echo "FAULT: b has run a call in format 5"; exit 1
+fi
 must test "$(leader a4)" = 0
 peer() { echo $((${admin[$1]#*:} - 2)); }
 must nft -f - <<END
@@ -75,6 +78,6 @@ END
 median 10 a b >/dev/null
 after=$(median 25 a b)
 resigned=$(cat b?/log | grep -c 'cannot reach a ledger')
-echo "a call took $before ms before, and $after ms after; b's leaders resigned $resigned times"
+echo "a call was answered in $after ms; b's leaders resigned $resigned times"
 "$C" health --as auditor 2>&1 | grep warning
 ((resigned <= 7))

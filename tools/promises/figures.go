@@ -40,8 +40,12 @@ func printFigures(r *record.Record) {
 	for _, read := range r.Reads {
 		reads["answered "+read.Code]++
 	}
-	fmt.Printf("  %d faults: %v\n  %d calls, whose submissions were: %v\n  %d reads: %v\n",
-		len(r.Faults), faults, len(r.Calls), sends, len(r.Reads), reads)
+	var lasted time.Duration
+	if len(r.Faults) > 0 {
+		lasted = r.Faults[len(r.Faults)-1].Done.Sub(r.Faults[0].Began).Round(time.Second)
+	}
+	fmt.Printf("  %d faults in %v: %v\n  %d calls, whose submissions were: %v\n  %d reads: %v\n",
+		len(r.Faults), lasted, faults, len(r.Calls), sends, len(r.Reads), reads)
 	var statements, changes, named int
 	for _, book := range r.Books {
 		for _, statement := range book.Statements[1:] {

@@ -36,6 +36,25 @@ func TestThePauseAfterABounceGrowsOnlyWhileNothingIsAnswered(t *testing.T) {
 	}
 }
 
+type parker struct{ pauses }
+
+func (*parker) Bounced(_, _ time.Time) bool { return true }
+
+// A slow validator may show a call's commit after another has bounced it. The call must then go on asking until it is applied.
+func TestAParkedErrandThatIsAnsweredIsSentAgain(t *testing.T) {
+	c, now := greetedCourier(t)
+	e := c.Send(now, new(wire.Item), new(parker))
+	c.decline(now, e.holder, &wire.Decline{Tag: e.item.Tag, Code: request.Busy})
+	now = now.Add(busyCap)
+	if c.Sweep(now); e.holder != nil {
+		t.Fatal("it has been sent while it was parked")
+	}
+	c.Progress(now, e, 0)
+	if c.Sweep(now.Add(Tick)); e.holder == nil {
+		t.Error("no validator is asked for its next answer")
+	}
+}
+
 func tryAnother(e *Errand) []*wire.Decline {
 	return []*wire.Decline{{Tag: e.item.Tag, Code: request.Busy, TryAnother: true}}
 }

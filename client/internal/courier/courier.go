@@ -34,7 +34,7 @@ const (
 // Owner is told what becomes of an errand, short of its certified answer.
 type Owner interface {
 	// Bounced says that a validator was busy. The errand will be sent again at a time, unless the owner parks it, and so
-	// undertakes to resume it after that.
+	// undertakes to resume it after that, unless it is answered first.
 	Bounced(now, again time.Time) (parked bool)
 	// Denied says that so many validators have given this code that an honest one has. The errand has ended. If taken is
 	// set, another validator had it before, so it may have run.
@@ -65,6 +65,8 @@ type Errand struct {
 	// passed said to try another.
 	sent, slow, passed uint32
 	denied             denials
+	// knownHeight is the last block that the client had seen when the errand's key was first denied.
+	knownHeight uint64
 }
 
 // Sent reports whether any validator has been given the request.
@@ -87,6 +89,8 @@ type Config struct {
 	Deliver func(now time.Time, statement receipt.Statement)
 	// Applied is given commits once all their participants have certified that they have applied them.
 	Applied func([]Commit)
+	// Allowed, if set, is given the allowances that the validator in use states, or none if that answers a call without any.
+	Allowed func([]*wire.Allowance)
 }
 
 // Courier carries one ledger's errands.
@@ -106,6 +110,7 @@ type Courier struct {
 	// tolerance is the sweeps of silence that false alarms have added to the usual allowance.
 	tolerance   int
 	toleratedAt time.Time
+	crowding
 	// These look for handovers, at the seeds, at the known validators, and at those that have answered a session.
 	seedSearch, validatorSearch, sessionSearch search
 	peerSearches                               map[string]*peerSearch
@@ -146,7 +151,7 @@ func (c *Courier) Send(now time.Time, item *wire.Item, owner Owner) *Errand {
 }
 
 // Progress says that an errand has had a certified answer, on which the ledger spent ran. That shows whether a
-// validator sat on it, or denied it falsely. Unless it is ended, it waits for another.
+// validator sat on it, or denied it falsely. Unless it is ended, it waits for another, and is no longer parked.
 func (c *Courier) Progress(now time.Time, e *Errand, ran time.Duration) {
 	blamed := e.denied.seats()
 	if now.Sub(e.since)-ran > blameAfter {
@@ -156,7 +161,7 @@ func (c *Courier) Progress(now time.Time, e *Errand, ran time.Duration) {
 	for ; blamed != 0 && bits.OnesCount32(blamed) <= c.seats.set.Faulty(); blamed &= blamed - 1 {
 		c.seats.shun(now, bits.TrailingZeros32(blamed))
 	}
-	e.denied, c.progressAt, c.quiet = denials{}, now, 0
+	e.denied, e.parked, c.progressAt, c.quiet = denials{}, false, now, 0
 	c.beginWait(now, e)
 }
 
@@ -203,7 +208,8 @@ func (c *Courier) note(e *Errand) {
 
 // overdue backs off only once an honest validator must have had the errand.
 func (c *Courier) overdue(rescues int) time.Duration {
-	return min((overdueAfter+2*c.usual)<<min(max(rescues+1-c.seats.set.Faulty(), 0), 3), overdueCap)
+	first := overdueAfter + 2*c.usual + 3*time.Duration(c.slack)*Tick
+	return min(first<<min(max(rescues+1-c.seats.set.Faulty(), 0), 3), overdueCap)
 }
 
 // resend avoids the seats that have failed an errand, until that would leave too few.
@@ -223,6 +229,9 @@ func (c *Courier) dispatch(now time.Time, e *Errand, seat int) {
 	if s == nil {
 		e.sendAt = c.seats.records[seat].redialAt
 		return
+	}
+	if seat != c.seats.current {
+		s.neededAt = now
 	}
 	e.holder = s
 	s.owed++
@@ -322,6 +331,11 @@ func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
 			c.seats.busy(now, s.seat)
 		}
 		e.parked = e.owner.Bounced(now, e.sendAt)
+		return
+	}
+	if c.isOutdated(e, decline) {
+		e.sendAt, e.bounces = now.Add(Tick), e.bounces+1
+		c.note(e)
 		return
 	}
 	agreeing := e.denied.add(s.seat, decline)

@@ -26,3 +26,15 @@ func (d *denials) add(seat int, decline *wire.Decline) int {
 	*agreeing |= 1 << seat
 	return bits.OnesCount32(*agreeing)
 }
+
+// isOutdated reports whether a validator has denied a key while it lacked a block that the client has seen, which may have added
+// that key. A validator that goes on saying so is left like any other that sits on an errand.
+func (c *Courier) isOutdated(e *Errand, decline *wire.Decline) bool {
+	if decline.Code != request.Unauthorized || decline.OutOfScope || decline.Height == 0 {
+		return false
+	}
+	if e.knownHeight == 0 { // It stays, or a distant validator would never catch up with a busy client.
+		e.knownHeight = c.seen.height(c.Trust.LatestCut(c.Ledger))
+	}
+	return decline.Height < e.knownHeight
+}

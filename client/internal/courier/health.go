@@ -19,6 +19,7 @@ const (
 	deadSweeps      = int(10 * time.Second / Tick)
 
 	toleranceHalfLife = 10 * time.Second
+	spareLife         = 10 * time.Second
 )
 
 var errSilent = errors.New("it has stopped answering")
@@ -40,24 +41,28 @@ func (c *Courier) listen(now time.Time, s *session) {
 	switch {
 	case s.quiet > deadSweeps:
 		c.fail(now, s, errSilent)
-	case s.quiet > silentSweeps+c.tolerance && (!s.silent || s.owed > 0 && s.quiet%silentSweeps == 0):
+	case s.quiet > silentSweeps+3*c.slack+c.tolerance && (!s.silent || s.owed > 0 && s.quiet%silentSweeps == 0):
 		s.silent = true
 		c.leave(now, s, errSilent)
-	case s.doubted():
+	case c.doubts(s):
 		c.scout(now, s)
 	}
 }
 
-func (s *session) doubted() bool { return s != nil && s.leads && !s.silent && s.quiet > scoutSweeps }
+func (c *Courier) doubts(s *session) bool {
+	return s != nil && s.leads && !s.silent && s.quiet > scoutSweeps+c.slack
+}
 
 // heard takes a session's update, whose excerpts have been checked and opened.
 func (c *Courier) heard(now time.Time, s *session, update *wire.Update, statements []receipt.Statement) {
+	c.noteBeat(now, update)
 	if s.seat == c.seats.current {
 		c.timetable.read(now, update, c.errands[update.TakenTag])
+		c.takeAllowances(s, update, statements)
 	}
 	c.quiet = min(c.quiet, time.Duration(update.BlockAgeMs)*time.Millisecond)
 	if len(statements) > 0 {
-		c.trouble = nil
+		c.trouble, c.crowdSearchAt = nil, time.Time{}
 		c.seats.proved(now, s.seat)
 	}
 	for _, statement := range statements {
@@ -82,15 +87,29 @@ func (c *Courier) heard(now time.Time, s *session, update *wire.Update, statemen
 	}
 	old := c.seats.records[c.seats.current].session
 	s.scout = nil
-	if old.doubted() && old.scout == nil {
+	if c.doubts(old) && old.scout == nil {
 		old.scout = s
 	}
-	if old.doubted() && update.Leader >= 0 && int(update.Leader) != old.seat {
+	if c.doubts(old) && update.Leader >= 0 && int(update.Leader) != old.seat {
 		old.silent = true
 		c.leave(now, old, errSilent)
 	}
 	if s.seat == c.seats.current {
 		c.followLeader(now, int(update.Leader))
+	}
+	c.dropSpares(now)
+}
+
+// dropSpares hangs up on the other validators while the leader answers, unless they have lately been needed.
+func (c *Courier) dropSpares(now time.Time) {
+	leader := c.seats.records[c.seats.current].session
+	if !c.seats.answers(c.seats.current) || !leader.leads || c.doubts(leader) {
+		return
+	}
+	for seat := range c.seats.set.Seats() {
+		if s := c.seats.records[seat].session; s != leader && c.seats.answers(seat) && s.owed == 0 && now.Sub(s.neededAt) > spareLife {
+			c.fail(now, s, nil)
+		}
 	}
 }
 
@@ -114,8 +133,11 @@ func (c *Courier) fail(now time.Time, s *session, cause error) {
 	}
 	record.session = nil
 	if s.owed > 0 || !s.greeted || s.silent {
+		needed := s.owed > 0 || !c.seats.answers(c.seats.current)
 		c.leave(now, s, cause)
-		c.searchValidators(now)
+		if needed {
+			c.searchValidators(now)
+		}
 	}
 }
 

@@ -48,7 +48,9 @@ func greetedCourier(t *testing.T) (*Courier, time.Time) {
 	now, c := time.Unix(1000, 0), New(t.Context(), Config{Trust: trust, Ledger: "cash"})
 	c.seats.current, c.validatorSearch.notBefore, c.sessionSearch.notBefore = 0, now.Add(time.Hour), now.Add(time.Hour)
 	for seat := range c.seats.set.Seats() {
-		c.seats.records[seat].session = &session{seat: seat, validator: set.Validators[seat], greeted: true, hangUp: func() {}}
+		c.seats.records[seat].session = &session{
+			seat: seat, validator: set.Validators[seat], greeted: true, neededAt: now, hangUp: func() {},
+		}
 	}
 	return c, now
 }

@@ -9,8 +9,11 @@ func (c *Courier) scout(now time.Time, leader *session) {
 	for range c.seats.set.Faulty() {
 		seat := c.seats.next(now, asked, leader.seat)
 		asked |= 1 << seat
-		if s := c.session(now, seat); s != nil && s.greeted {
-			s.ask()
+		if s := c.session(now, seat); s != nil {
+			s.neededAt = now
+			if s.greeted {
+				s.ask()
+			}
 		}
 	}
 }

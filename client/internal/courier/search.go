@@ -11,7 +11,7 @@ import (
 // address, and on a full link those would make more validators seem silent. So silence sends it only to the seeds. It is about
 // to try the other validators anyway, and one that answers shows the handovers with its proofs. One that is cut off from its
 // ledger answers without proofs, so when an errand is overdue, those that answer are asked over the connections that they have.
-// They are all searched only once a connection has ended.
+// They are all searched only once a connection that was needed has ended.
 
 const searchGap = time.Second
 
@@ -42,7 +42,7 @@ func (c *Courier) searchSessions(now time.Time) {
 	if !c.sessionSearch.due(now) {
 		return
 	}
-	var conns []*dial.Conn
+	var conns []*dial.Line
 	for seat := range c.seats.records {
 		if c.seats.answers(seat) {
 			conns = append(conns, c.seats.records[seat].session.conn)
@@ -54,5 +54,7 @@ func (c *Courier) searchSessions(now time.Time) {
 }
 
 func (c *Courier) searchValidators(now time.Time) {
-	c.validatorSearch.begin(now, func() { dial.Discover(c.ctx, c.Trust, c.Ledger, nil) })
+	if c.hasFailedLongEnough(now) {
+		c.validatorSearch.begin(now, func() { dial.Discover(c.ctx, c.Trust, c.Ledger, nil) })
+	}
 }

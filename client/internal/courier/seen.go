@@ -48,6 +48,16 @@ func (s *seen) note(header *wire.Header, certificate func() *wire.Certificate) {
 	}
 }
 
+// height returns zero unless the certificate is from after so many cuts, since a cut takes heights back.
+func (s *seen) height(cuts uint32) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.header.GetCuts() != cuts {
+		return 0
+	}
+	return s.header.GetHeight()
+}
+
 func (s *seen) noteAll(statements []receipt.Statement) {
 	var last *wire.Header
 	for _, statement := range statements {
@@ -59,7 +69,7 @@ func (s *seen) noteAll(statements []receipt.Statement) {
 }
 
 // Show has a validator compare the latest certificate, and the known handovers, with its own blocks. Any goroutine may call it.
-func (c *Courier) Show(ctx context.Context, conn *dial.Conn) error {
+func (c *Courier) Show(ctx context.Context, conn *dial.Line) error {
 	var shown []*wire.Certificate
 	if latest := c.Seen(); latest != nil {
 		shown = append(shown, latest)

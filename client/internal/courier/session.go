@@ -30,7 +30,7 @@ type stream = connect.BidiStreamForClient[wire.SubmitRequest, wire.Update]
 type session struct {
 	seat      int
 	validator *wire.Validator
-	conn      *dial.Conn
+	conn      *dial.Line
 	hangUp    context.CancelFunc
 
 	// These belong to the loop.
@@ -38,15 +38,19 @@ type session struct {
 	owed            int // errands that it holds
 	quiet           int // sweeps since it spoke
 	greeted, silent bool
+	allows          bool     // it has stated an allowance
 	leads           bool     // by its own last word
 	scout           *session // the first other to speak since it was doubted
+	// neededAt is when it was last given an errand or asked who leads, while it was not the one in use.
+	neededAt time.Time
 	link
 
-	wake   chan struct{}
-	mu     sync.Mutex
-	unsent []*Errand
-	asking bool // who leads, which an empty request does
-	stuck  int  // sweeps since the writer last took any
+	wake     chan struct{}
+	mu       sync.Mutex
+	unsent   []*Errand
+	backlogs []*wire.Backlog
+	asking   bool // who leads, which an empty request does
+	stuck    int  // sweeps since the writer last took any
 }
 
 // clogged counts a sweep, and reports whether the validator has long read nothing. It may still be sending heartbeats.
@@ -64,13 +68,13 @@ func (c *Courier) open(seat int) *session {
 	s := &session{seat: seat, validator: c.seats.set.Validators[seat], hangUp: hangUp, wake: make(chan struct{}, 1)}
 	first := &wire.SubmitRequest{
 		Epoch: c.seats.set.Epoch, Cuts: c.Trust.LatestCut(c.Ledger), Cut: c.Trust.CutDigest(c.Ledger),
-		SharedPaths: true, Acknowledgements: true,
+		SharedPaths: true, Acknowledgements: true, Allowances: true, SlowHeartbeats: true,
 	}
-	conn := dial.Validator(s.validator)
+	conn := dial.LineTo(s.validator)
 	s.conn, s.received = conn, conn.Received
 	go func() {
 		defer conn.Close()
-		stream := conn.Wary.Session(ctx)
+		stream := conn.OpenSession(ctx)
 		// The certificate is shown while the greeting is on its way, and no errand is sent until that has been read.
 		var writer sync.WaitGroup
 		_ = stream.Send(first) // The reader gets the better account of an error.
@@ -137,6 +141,9 @@ func (s *session) write(ctx context.Context, stream *stream, next *wire.SubmitRe
 				return
 			}
 		}
+		s.mu.Lock()
+		next.Backlogs, s.backlogs = s.backlogs, nil
+		s.mu.Unlock()
 	}
 }
 

@@ -34,24 +34,57 @@ const (
 	idleTimeout = 10 * time.Second
 )
 
-// Conn is an HTTP/2 connection of its own to one validator, made when it is first used.
-type Conn struct {
-	wireconnect.ValidatorServiceClient
-	// Wary is for replies that the client acts on by itself. It refuses one that would swell when decoded, which an
-	// honest inspection or export may do.
-	Wary wireconnect.ValidatorServiceClient
+// Line is an HTTP/2 connection of its own to one validator, made when it is first used. It carries sessions and handovers.
+type Line struct {
 	// Close hangs up, which fails the requests that are under way.
 	Close context.CancelFunc
 	// Received counts the bytes that have arrived.
 	Received *atomic.Int64
+
+	client *http.Client
+	url    string
 }
+
+// Conn is a Line with every method of the service, which take 40 KB to set up.
+type Conn struct {
+	*Line
+	wireconnect.ValidatorServiceClient
+	// Wary is for replies that the client acts on by itself. It refuses one that would swell when decoded, which an
+	// honest inspection or export may do.
+	Wary wireconnect.ValidatorServiceClient
+}
+
+var (
+	usual = connect.WithClientOptions(
+		connect.WithReadMaxBytes(limits.APIReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	wary = connect.WithClientOptions(usual, connect.WithCodec(untrusted.Codec{}))
+)
 
 // Validator returns a connection that talks only to the holder of the validator's node key.
 func Validator(validator *wire.Validator) *Conn {
+	line := LineTo(validator)
+	return &Conn{
+		Line:                   line,
+		ValidatorServiceClient: wireconnect.NewValidatorServiceClient(line.client, line.url, usual),
+		Wary:                   wireconnect.NewValidatorServiceClient(line.client, line.url, wary),
+	}
+}
+
+// LineTo is Validator for those who need only a Line.
+func LineTo(validator *wire.Validator) *Line {
 	return open(validator.GetApiAddress(), pin.Client(validator.GetNodeKey()))
 }
 
-func open(address string, config *tls.Config) *Conn {
+// OpenSession begins a session, whose updates are decoded warily.
+func (l *Line) OpenSession(ctx context.Context) *connect.BidiStreamForClient[wire.SubmitRequest, wire.Update] {
+	return method[wire.SubmitRequest, wire.Update](l, wireconnect.ValidatorServiceSessionProcedure).CallBidiStream(ctx)
+}
+
+func method[Request, Reply any](l *Line, procedure string) *connect.Client[Request, Reply] {
+	return connect.NewClient[Request, Reply](l.client, l.url+procedure, wary)
+}
+
+func open(address string, config *tls.Config) *Line {
 	life, hangUp := context.WithCancel(context.Background())
 	received := new(atomic.Int64)
 	transport := &http.Transport{
@@ -66,15 +99,8 @@ func open(address string, config *tls.Config) *Conn {
 		Protocols:           new(http.Protocols),
 	}
 	transport.Protocols.SetHTTP2(true)
-	client, url := &http.Client{Transport: transport, CheckRedirect: noRedirect}, "https://"+address
-	options := connect.WithClientOptions(
-		connect.WithReadMaxBytes(limits.APIReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
-	return &Conn{
-		ValidatorServiceClient: wireconnect.NewValidatorServiceClient(client, url, options),
-		Wary:                   wireconnect.NewValidatorServiceClient(client, url, options, connect.WithCodec(untrusted.Codec{})),
-		Close:                  hangUp,
-		Received:               received,
-	}
+	client := &http.Client{Transport: wholeMessages{transport}, CheckRedirect: noRedirect}
+	return &Line{Close: hangUp, Received: received, client: client, url: "https://" + address}
 }
 
 func noRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
@@ -136,7 +162,7 @@ func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []
 func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addresses []string) (heard int) {
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses))) // A seed that has a seat counts once.
 	LookUp(ctx, addresses)
-	conns := make([]*Conn, len(addresses))
+	conns := make([]*Line, len(addresses))
 	for i, address := range addresses {
 		// No key is pinned: handovers are public and prove themselves, and a newcomer may have taken over the address.
 		conns[i] = open(address, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true})
@@ -146,7 +172,7 @@ func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addres
 }
 
 // DiscoverOn is Discover over some connections, which it leaves open.
-func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns []*Conn) (heard int) {
+func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns []*Line) (heard int) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	type answer struct {
@@ -183,11 +209,12 @@ func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns 
 }
 
 // Follow follows every handover that one server has, and reports whether a newer set is then known.
-func Follow(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn) (advanced bool, _ error) {
+func Follow(ctx context.Context, trust *receipt.Trust, ledger string, conn *Line) (advanced bool, _ error) {
+	handovers := method[wire.HandoversRequest, wire.HandoversResponse](conn, wireconnect.ValidatorServiceHandoversProcedure)
 	for {
 		epoch := trust.Validators(ledger).Epoch
 		asked := &wire.HandoversRequest{Epoch: epoch, Cuts: new(trust.LatestCut(ledger)), Cut: trust.CutDigest(ledger)}
-		reply, err := conn.Wary.Handovers(ctx, connect.NewRequest(asked))
+		reply, err := handovers.CallUnary(ctx, connect.NewRequest(asked))
 		if err == nil {
 			err = trust.Follow(ledger, reply.Msg.Handovers)
 		}

@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
+	"harbourline.example/calltree/wire/wireconnect"
 )
 
 // ContradictedError is one validator's word that a certificate is not of its history.
@@ -21,20 +22,20 @@ func (e *ContradictedError) Error() string { return fmt.Sprintf("it says %.400q"
 // Show has a validator compare the trust's handovers, and some genuine certificates, with its own blocks. One that is in an epoch
 // which has ended can check nothing later, so it is also shown the handovers from there on. So is one that has ended an epoch
 // otherwise, which is of no use even if it runs on.
-func Show(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn, certificates []*wire.Certificate) error {
-	return (&showing{Conn: conn}).all(ctx, trust, ledger, certificates)
+func Show(ctx context.Context, trust *receipt.Trust, ledger string, conn *Line, certificates []*wire.Certificate) error {
+	return (&showing{Line: conn}).all(ctx, trust, ledger, certificates)
 }
 
 // Compare is Show, and also reports whether the validator still has its own blocks at those heights.
-func Compare(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn, shown []*wire.Certificate) (bool, error) {
-	s := showing{Conn: conn, asks: true}
+func Compare(ctx context.Context, trust *receipt.Trust, ledger string, conn *Line, shown []*wire.Certificate) (bool, error) {
+	s := showing{Line: conn, asks: true}
 	err := s.all(ctx, trust, ledger, shown)
 	return err == nil && !s.uncompared, err
 }
 
 // showing is the requests of one Show or Compare.
 type showing struct {
-	*Conn
+	*Line
 	asks, uncompared bool
 }
 
@@ -75,7 +76,8 @@ func (s *showing) all(ctx context.Context, trust *receipt.Trust, ledger string, 
 
 func (s *showing) show(ctx context.Context, shown *wire.ShowRequest) (*wire.ShowResponse, error) {
 	shown.AsksIfCompared = s.asks
-	reply, err := s.Wary.Show(ctx, connect.NewRequest(shown))
+	show := method[wire.ShowRequest, wire.ShowResponse](s.Line, wireconnect.ValidatorServiceShowProcedure)
+	reply, err := show.CallUnary(ctx, connect.NewRequest(shown))
 	if err != nil {
 		return nil, err
 	}

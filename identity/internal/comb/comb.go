@@ -12,6 +12,7 @@ import (
 	"bytes"
 	"crypto/sha512"
 	"math/big"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -82,11 +83,13 @@ func Confirm(signatures []Signature) []bool {
 	defer adders.Put(a)
 	confirmed := make([]bool, 0, len(signatures))
 	for some := range slices.Chunk(signatures, lanes) {
-		var s, k [lanes]product
+		var products [lanes][2]product
 		for lane, signature := range some {
-			s[lane], k[lane] = signature.products()
+			signature.Key.readAhead()
+			products[lane][0], products[lane][1] = signature.products()
 		}
-		a.multiply(s[:len(some)], k[:len(some)])
+		base().readAhead()
+		a.multiply(products[:len(some)])
 		invert(&a.a, &a.sum.z, &a.b)
 		mul(&a.sum.x, &a.sum.x, &a.a)
 		mul(&a.sum.y, &a.sum.y, &a.a)
@@ -120,38 +123,63 @@ func (signature Signature) products() (sB, kA product) {
 	return sB, kA
 }
 
-// multiply sets each sum to that of two products. The lanes past those that are given hold nothing of use.
-func (a *adder) multiply(first, second []product) {
+// multiply sets the first sums to those of two products each. Lanes that would be idle take some of the parts, so the lane of a
+// signature is followed by others at steps of a stride, whose sums are added up at the end.
+func (a *adder) multiply(products [][2]product) {
+	stride := 1 << bits.Len(uint(len(products)-1))
 	a.sum = points{}
 	a.sum.y.fill(element{1})
 	a.sum.z.fill(element{1})
 	for place := digitsInPart - 1; place >= 0; place-- {
-		for part := range parts {
-			a.addDigits(first, part, place)
-			a.addDigits(second, part, place)
+		for first := 0; first < 2*parts; first += lanes / stride {
+			for n := range lanes / stride {
+				for i := range products {
+					a.next.choose(i+n*stride, &products[i][(first+n)/parts], (first+n)%parts, place)
+				}
+			}
+			a.add()
 		}
 		if place > 0 {
 			a.double(digitBits)
 		}
 	}
+	for half := lanes / 2; half >= stride; half /= 2 {
+		a.saved.x.lower(&a.sum.x, half)
+		a.saved.y.lower(&a.sum.y, half)
+		a.saved.z.lower(&a.sum.z, half)
+		a.saved.t.lower(&a.sum.t, half)
+		a.prepare(&a.saved)
+		a.add()
+	}
 }
 
 var neutral = multiple{plus: element{1}, minus: element{1}, z: element{2}}
 
-func (a *adder) addDigits(products []product, part, place int) {
-	for lane := range products {
-		m, digit := &neutral, products[lane].digits[part*digitsInPart+place]
-		if digit != 0 {
-			m = &products[lane].key.table[part][max(digit, -digit)-1]
-		}
-		plus, minus, t := &m.plus, &m.minus, &m.t
-		if digit < 0 {
-			plus, minus, t = minus, plus, &m.negatedT
-		}
-		a.next.plus.set(lane, plus)
-		a.next.minus.set(lane, minus)
-		a.next.z.set(lane, &m.z)
-		a.next.t.set(lane, t)
+// choose puts in a lane what one digit of a product adds.
+func (q *addends) choose(lane int, of *product, part, place int) {
+	m, digit := &neutral, of.digits[part*digitsInPart+place]
+	if digit != 0 {
+		m = &of.key.table[part][max(digit, -digit)-1]
 	}
-	a.add()
+	plus, minus, t := &m.plus, &m.minus, &m.t
+	if digit < 0 {
+		plus, minus, t = minus, plus, &m.negatedT
+	}
+	q.plus.set(lane, plus)
+	q.minus.set(lane, minus)
+	q.z.set(lane, &m.z)
+	q.t.set(lane, t)
+}
+
+// readAhead touches each line of the table in order. The cache has usually lost it, and would otherwise fetch it piece by piece.
+//
+//go:noinline
+func (k *Key) readAhead() (touched uint64) { //nolint:unparam // Without a result, the reads would be compiled away.
+	for i := range k.table {
+		for j := range k.table[i] {
+			m := &k.table[i][j]
+			touched |= m.plus[0] | m.minus[2] | m.z[4] | m.negatedT[0]
+		}
+	}
+	return touched
 }

@@ -35,6 +35,13 @@ func (v *vector) get(lane int) element {
 	return element{v[0][lane], v[1][lane], v[2][lane], v[3][lane], v[4][lane]}
 }
 
+// lower sets the first lanes to those of another vector from some lane on.
+func (v *vector) lower(from *vector, lane int) {
+	for i := range v {
+		copy(v[i][:], from[i][lane:])
+	}
+}
+
 func (v *vector) fill(e element) {
 	for lane := range lanes {
 		v.set(lane, &e)

@@ -53,6 +53,8 @@ type PortBook struct {
 	Forgone [][]byte `protobuf:"bytes,226,rep,name=forgone,proto3" json:"forgone,omitempty"`
 	// The ids of the lost orders that are to be carried out again, in turn. The first is under way.
 	Again [][]byte `protobuf:"bytes,227,rep,name=again,proto3" json:"again,omitempty"`
+	// As in PortStatus.
+	UnnamedMs int64 `protobuf:"varint,350,opt,name=unnamed_ms,json=unnamedMs,proto3" json:"unnamed_ms,omitempty"`
 	// It is filled only in a saved ledger, in the order of the ids.
 	Entries       []*PortEntry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -199,6 +201,13 @@ func (x *PortBook) GetAgain() [][]byte {
 		return x.Again
 	}
 	return nil
+}
+
+func (x *PortBook) GetUnnamedMs() int64 {
+	if x != nil {
+		return x.UnnamedMs
+	}
+	return 0
 }
 
 func (x *PortBook) GetEntries() []*PortEntry {
@@ -381,7 +390,7 @@ var File_calltree_ledger_v1_port_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_port_proto_rawDesc = "" +
 	"\n" +
-	"\x1dcalltree/ledger/v1/port.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/port.proto\"\xb4\x04\n" +
+	"\x1dcalltree/ledger/v1/port.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/port.proto\"\xd4\x04\n" +
 	"\bPortBook\x12%\n" +
 	"\x04port\x18\x01 \x01(\v2\x11.calltree.v1.PortR\x04port\x12\x14\n" +
 	"\x05drawn\x18\x02 \x03(\fR\x05drawn\x12.\n" +
@@ -400,7 +409,9 @@ const file_calltree_ledger_v1_port_proto_rawDesc = "" +
 	"\arevoked\x18\xb9\x01 \x03(\tR\arevoked\x12\x17\n" +
 	"\x06doubts\x18\xe1\x01 \x03(\fR\x06doubts\x12\x19\n" +
 	"\aforgone\x18\xe2\x01 \x03(\fR\aforgone\x12\x15\n" +
-	"\x05again\x18\xe3\x01 \x03(\fR\x05again\x127\n" +
+	"\x05again\x18\xe3\x01 \x03(\fR\x05again\x12\x1e\n" +
+	"\n" +
+	"unnamed_ms\x18\xde\x02 \x01(\x03R\tunnamedMs\x127\n" +
 	"\aentries\x18\v \x03(\v2\x1d.calltree.ledger.v1.PortEntryR\aentries\"\xb9\x02\n" +
 	"\tPortEntry\x12*\n" +
 	"\x04open\x18\x01 \x01(\v2\x16.calltree.v1.OpenOrderR\x04open\x12\x16\n" +

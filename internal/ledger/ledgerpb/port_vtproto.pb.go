@@ -49,6 +49,13 @@ func (m *PortBook) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnnamedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnnamedMs))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Again) > 0 {
 		for iNdEx := len(m.Again) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Again[iNdEx])
@@ -448,6 +455,9 @@ func (m *PortBook) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnnamedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnnamedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1066,6 +1076,25 @@ func (m *PortBook) UnmarshalVT(dAtA []byte) error {
 			m.Again = append(m.Again, make([]byte, postIndex-iNdEx))
 			copy(m.Again[len(m.Again)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 350:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnnamedMs", wireType)
+			}
+			m.UnnamedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnnamedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -271,7 +271,7 @@ func (b *Book) Status(now *ledgerpb.Clock) *wire.PortStatus {
 		Port: b.Port, Drawn: slices.Clone(b.Drawn), Booked: b.Booked, Stop: b.Stop, Review: b.Review, Silent: b.Silent(now),
 		Tries: uint32(b.counts[Trying]), Held: uint32(b.counts[Holding]), Endings: uint32(b.counts[Ending]),
 		Splits: uint32(b.counts[Split]),
-		Window: b.Window, HeardMs: slices.Clone(b.HeardMs), Revoked: slices.Clone(b.Revoked),
+		Window: b.Window, HeardMs: slices.Clone(b.HeardMs), Revoked: slices.Clone(b.Revoked), UnnamedMs: b.UnnamedMs,
 	}
 	if len(b.Again) > 0 {
 		status.Again = b.Again[0]

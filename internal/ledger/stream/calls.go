@@ -137,6 +137,20 @@ func (p *Parcel) EachCall(yield func(*ledgerpb.Call)) {
 	}
 }
 
+// HasCall reports whether any batch has a call of some kind. Unlike EachCall, it also decodes those that are dense.
+func (p *Parcel) HasCall(is func(*ledgerpb.Call) bool) bool {
+	var reader CallReader
+	for i := range p.decoded {
+		batch, _ := p.open(i)
+		for n := range batch.calls {
+			if call := reader.Read(batch, n); call != nil && is(call) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // HasWork reports whether the batch has a call, a result, a vote or a failure.
 func (in *Inbound) HasWork() bool {
 	return len(in.calls)+len(in.Results)+len(in.Votes)+len(in.Failures) > 0

@@ -69,7 +69,8 @@ func soundTree(t *ledgerpb.Tree) bool {
 }
 
 func soundActor(a *wire.Actor, t *ledgerpb.Tree) bool {
-	return slices.Contains(t.Signers, a.Member) && request.ValidName(a.Name) && len(a.PublicKey) <= identity.LongestKeyBytes
+	return slices.Contains(t.Signers, a.Member) && request.ValidName(a.Name) && len(a.PublicKey) <= identity.LongestKeyBytes &&
+		request.CheckAuthority(a.Authority) == nil
 }
 
 // soundSigner lets a contract sign only its own ledger's firings, and nobody else sign those.

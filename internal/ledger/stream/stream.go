@@ -158,10 +158,10 @@ func (s *Stream) Seal(sealed []Batch, format uint32, stamp, timeMs, activeMs int
 		}
 		batch.WantsAcknowledgement = last && asks || len(batch.Commits) > 0
 		batch.Patient = len(batch.Commits)+len(batch.Aborts) == 0 && batch.start == batch.end
-		fields, err := batch.MarshalVT()
-		if err != nil {
-			panic(err)
-		}
+		size := batch.SizeVT()
+		s.messages = slices.Grow(s.messages, size)
+		fields := s.messages[len(s.messages):][:size]
+		Encode(fields, &batch.Batch)
 		encoded := bytes.Join([][]byte{fields, s.messages[batch.start:batch.end]}, nil)
 		digest := sha256.Sum256(encoded)
 		s.Sent++

@@ -31,13 +31,21 @@ const backlogBytes = 16 << 10
 
 // NoteBacklog takes a parcel that has brought many bytes since a point in the stream as a sign of life. The peer's
 // acknowledgements travel in its batches, so on slow links they may be seconds behind. A peer that cannot hear this ledger
-// soon stops sending much.
-func (s *Stream) NoteBacklog(certified Certified, before uint64, activeMs int64) {
+// may send much too, for seconds. But its batches are fresh, so a whole parcel excuses only as much silence as it is late.
+func (s *Stream) NoteBacklog(format uint32, certified Certified, before uint64, activeMs, timeMs int64) {
 	p, bytes := certified.parcel, 0
 	for sequence := before + 1; sequence <= s.Received; sequence++ {
 		bytes += len(p.Batches[sequence-p.First])
 	}
-	if bytes >= backlogBytes {
+	if bytes < backlogBytes {
+		return
+	}
+	switch asked, strict := s.oldestAsk(), rule.FreshBatchesExcuseNothing.In(format); {
+	case strict && asked == nil: // There is no silence to excuse, and a peer that seems to have been heard is not probed.
+	case strict && p.Head() <= s.Received:
+		lateMs := timeMs - max(p.Header.TimeMs, 0) - s.LagMs
+		s.HeardMs = max(s.HeardMs, min(asked.SentMs+lateMs, activeMs))
+	default:
 		s.HeardMs = activeMs
 	}
 }
@@ -55,12 +63,20 @@ func (s *Stream) sample(sample int64) {
 
 // Silence is how long the peer has owed an acknowledgement and given none. It is negative if the peer owes none.
 func (s *Stream) Silence(activeMs int64) int64 {
-	for _, sent := range s.Unacknowledged {
-		if sent.WantsAcknowledgement {
-			return activeMs - max(sent.SentMs, s.HeardMs)
-		}
+	if asked := s.oldestAsk(); asked != nil {
+		return activeMs - max(asked.SentMs, s.HeardMs)
 	}
 	return -1
+}
+
+// oldestAsk returns the first batch that wants an acknowledgement and has none, or nil.
+func (s *Stream) oldestAsk() *ledgerpb.SentBatch {
+	for _, sent := range s.Unacknowledged {
+		if sent.WantsAcknowledgement {
+			return sent
+		}
+	}
+	return nil
 }
 
 // Late reports whether the peer is silent for longer than usual, though perhaps not for long enough to suspect it.

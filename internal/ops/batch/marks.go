@@ -90,6 +90,8 @@ func (c claim) takenAt(o owner) error {
 
 // findClaim returns the claim under which a file can have its name. It changes nothing.
 func (s Sender) findClaim(ctx context.Context, name Name, lines []*Line) (claim, error) {
+	ctx, cancel := context.WithCancel(ctx) // An early answer leaves the other ledgers' questions open.
+	defer cancel()
 	present := claimOf(name, lines)
 	earlier := present.underPrefix()
 	// The name's own mark decides. With none, the others show a run whose mark is lost, or whose signers have changed places.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestOnlyTheOwnersPageGetsIn(t *testing.T) {
@@ -136,5 +137,24 @@ func TestCallsOnOneLedgerCountAsCommitsAndAreNotTimed(t *testing.T) {
 	samples := []sample{{local: true}, {local: true}, {local: true}, {tookMs: 800}}
 	if p := combine([]reading{{samples: samples, perSecond: 1}}); p.Committed != 4 || *p.MedianMs != 800 {
 		t.Errorf("got %v a second, with a median of %d ms", p.Committed, *p.MedianMs)
+	}
+}
+
+func TestABriefProblemStaysInViewAndALongOneGoesAtOnce(t *testing.T) {
+	for beats, want := range map[string]string{"..x....x.": "..xxxxxxx", "xxx..": "xxx..", "x...........": "xxxxxxxxxx.."} {
+		var before ledger
+		var got strings.Builder
+		for second, mark := range beats {
+			l := ledger{Name: "a", Condition: healthy}
+			if mark == 'x' {
+				l.Problems = []string{"v2 (seat 2) does not answer"}
+			}
+			l.recall(before, time.Unix(int64(second), 0))
+			before = l
+			got.WriteString(map[string]string{healthy: ".", troubled: "x"}[judge([]ledger{l})[0].Condition])
+		}
+		if got.String() != want {
+			t.Errorf("%s is shown as %s, want %s", beats, &got, want)
+		}
 	}
 }

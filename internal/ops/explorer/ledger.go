@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -27,6 +29,7 @@ const (
 	unasked  = "asking"
 	healthy  = "healthy"
 	unseen   = "running" // Nothing is known to be wrong, but the viewer is not shown enough to call it healthy.
+	warned   = "warned"  // Too few validators warn to be believed, but they may be right.
 	troubled = "troubled"
 	cutOff   = "cut off"
 	stopped  = "stopped"
@@ -38,6 +41,11 @@ type ledger struct {
 	Name      string   `json:"name"`
 	Condition string   `json:"condition"`
 	Problems  []string `json:"problems,omitempty"`
+	// Lately are the problems that it had a moment ago, if it has none now. Warnings are those of too few validators to be problems.
+	Lately   []string `json:"lately,omitempty"`
+	Warnings []string `json:"warnings,omitempty"`
+	// Slow names the disks, processors, links and overloads that delay it.
+	Slow []string `json:"slow,omitempty"`
 	// Cut has what is to be said of its latest cut, besides its problems.
 	Cut    []string `json:"cut,omitempty"`
 	Height uint64   `json:"height"`
@@ -61,8 +69,23 @@ type ledger struct {
 	ExpelledBy []string `json:"expelledBy,omitempty"`
 
 	// aheadMs is how far its time was ahead of this machine's clock, if any validator has told.
-	aheadMs  *int64
-	noQuorum bool
+	aheadMs           *int64
+	noQuorum, doubted bool
+	// troubledAt is when it last had a problem, and troubledBeats for how many beats in a row it had.
+	troubledAt    time.Time
+	troubledBeats int
+}
+
+// recall keeps a seat's brief problem in view for a while, so that one which comes and goes does not make the page flicker.
+func (l *ledger) recall(before ledger, now time.Time) {
+	const briefBeats, recalledFor = 2, 10 * time.Second
+	ofSeats := before.Condition == healthy && !slices.ContainsFunc(slices.Collect(maps.Values(before.Links)), link.broken)
+	switch {
+	case len(l.Problems) > 0:
+		l.troubledAt, l.troubledBeats = now, before.troubledBeats+1
+	case ofSeats && before.troubledBeats <= briefBeats && now.Sub(before.troubledAt) < recalledFor:
+		l.troubledAt, l.Lately = before.troubledAt, slices.Concat(before.Problems, before.Lately)
+	}
 }
 
 // skewMs is how far the ledger's clocks are ahead, if that is more than the time between two of its blocks could explain.
@@ -121,7 +144,14 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 	l := ledger{
 		Name: name, Condition: healthy, Problems: health.Problems, Height: health.Height, Trees: inspection.GetUndecided(),
 		Epochs: epochs(trust, name), Links: links(inspection, health.Unreachable), Inspected: inspection != nil,
-		Ports: health.Ports, noQuorum: health.NoQuorum,
+		Ports: health.Ports, Slow: health.Slow, doubted: health.Doubted, noQuorum: health.NoQuorum,
+	}
+	for _, warning := range health.Relayed {
+		if reason.IsOfSlowness(warning) {
+			l.Slow = append(l.Slow, warning)
+		} else {
+			l.Warnings = append(l.Warnings, warning)
+		}
 	}
 	if health.TurnedAway != nil {
 		l.TurnedAway = fmt.Sprintf("%.400s", health.TurnedAway)

@@ -119,8 +119,10 @@ func judge(surveyed []ledger) []ledger {
 			l.Condition = expelled
 		case 2*lost > running:
 			l.Condition = cutOff
-		case lost > 0 || len(l.Problems) > 0:
+		case lost > 0 || len(l.Problems)+len(l.Lately) > 0:
 			l.Condition = troubled
+		case l.doubted:
+			l.Condition = warned
 		case l.TurnedAway != "":
 			l.Condition = unseen
 		}

@@ -73,6 +73,7 @@ func (m *monitor) watch(name string) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		surveyed.dropOldTrips(m.ledgers[i], time.Now())
+		surveyed.recall(m.ledgers[i], time.Now())
 		m.ledgers[i] = surveyed
 	})
 }

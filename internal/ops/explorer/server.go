@@ -131,6 +131,8 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	var answer struct {
 		Deals []deal `json:"deals"`
+		// Refused are the attempts that were refused and are still listed. A ledger keeps only the latest attempt.
+		Refused []deal `json:"refused,omitempty"`
 		// Trouble names the ledgers that have not answered, and TurnedAway those that do not know the viewer.
 		Trouble    string `json:"trouble,omitempty"`
 		TurnedAway string `json:"turnedAway,omitempty"`
@@ -148,6 +150,7 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request) {
 	}
 	// A ledger keeps nothing under the id of a dry run. The lists are read again, since a page that has just opened had none.
 	answer.Deals = append(answer.Deals, slices.DeleteFunc(s.monitor().listed(id), func(d deal) bool { return !d.dryRun })...)
+	answer.Refused = slices.DeleteFunc(s.monitor().listed(id), func(d deal) bool { return d.Status != "refused" })
 	reply(w, answer)
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -82,11 +83,24 @@ func (g *gateway) deliver(r *request, call client.Call) (any, error) {
 		call.Signers = []client.Signer{r.signer}
 	}
 	shown, certified, err := view.Follow(r.ctx, g.Client, call, !saved)
+	g.tellAllowance(r, call)
 	if booked && err == nil {
 		err = shown.AwaitBooking(r.ctx, g.Client, r.signer)
 	}
 	shown.ID = cmp.Or(shown.ID, call.ID)
 	return withReceipt(shown, certified, wantsReceipt), err
+}
+
+// tellAllowance says in a header how many undecided calls of the call's submitter its root takes through this gateway.
+func (g *gateway) tellAllowance(r *request, call client.Call) {
+	method, submitter := call.Method, r.signer.Name
+	if call.Draft != nil {
+		method, submitter = call.Draft.Call().Method, call.Draft.Call().Signers[0]
+	}
+	root, _, _ := strings.Cut(method, "/")
+	if allowance := g.Client.Allowance(root, submitter); allowance > 0 {
+		r.lines.Header().Set("Calltree-Allowance", strconv.Itoa(allowance))
+	}
 }
 
 func (g *gateway) status(r *request) (any, error) {
@@ -182,7 +196,7 @@ func (g *gateway) sign(r *request) (any, error) {
 	if r.flag("second") {
 		sign = g.Client.Countersign
 	}
-	d, err := g.readDraft(r)
+	d, err := g.readDraftToSign(r)
 	if err != nil {
 		return nil, err
 	}
@@ -193,8 +207,10 @@ func (g *gateway) sign(r *request) (any, error) {
 }
 
 func (g *gateway) submit(r *request) (any, error) {
-	d, err := g.readDraft(r)
-	if err != nil {
+	d, err := g.readDraftToSign(r)
+	if errors.Is(err, client.ErrRefused) {
+		return view.OfOutcome(d.Call().Id, nil, err), err
+	} else if err != nil {
 		return nil, err
 	}
 	return g.deliver(r, client.Call{Draft: d})
@@ -277,5 +293,9 @@ func (g *gateway) openReceipt(r *request, text []byte) ([]view.Entry, error) {
 		return nil, invalid("the receipt is genuine, but is of no outcome or event")
 	}
 	// A ledger whose machines were put back has had no cut, and finds out only by being shown a block that it lacks.
-	return shown, g.Client.Show(r.ctx, given.Ledger, []*wire.Certificate{given.Certificate})
+	var unproven []*wire.Certificate
+	if !view.IsAnchored(g.Client.Trust(), statement.Header(), given) {
+		unproven = append(unproven, given.Certificate)
+	}
+	return shown, g.Client.Show(r.ctx, given.Ledger, unproven)
 }

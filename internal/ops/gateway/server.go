@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/validator/lobby"
 )
 
@@ -36,10 +35,13 @@ func Listen(address string) (net.Listener, error) {
 	return lobby.Listen(listener, lobby.Room{Places: int(min(descriptors.Cur/2, strangerPlaces)), Bytes: strangerBytes}), nil
 }
 
-// NewServer returns the service, for a listener from Listen, which may be under TLS.
+// NewServer returns the service, for a listener from Listen, which may be under TLS. Its Shutdown ends the requests that
+// only wait for news, since another gateway can resume those.
 func NewServer(config Config, errorLog *log.Logger) *http.Server {
-	return &http.Server{
-		Handler: &gateway{Config: config}, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Minute, ErrorLog: errorLog,
+	open, drain := context.WithCancel(context.Background())
+	server := &http.Server{
+		Handler: &gateway{Config: config, open: open}, ErrorLog: errorLog,
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Minute,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			if secured, ok := conn.(*tls.Conn); ok {
 				conn = secured.NetConn()
@@ -47,18 +49,20 @@ func NewServer(config Config, errorLog *log.Logger) *http.Server {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
 	}
+	server.RegisterOnShutdown(drain)
+	return server
 }
 
-// admit reports whether a request has a token. If it has, its connection may stay. Otherwise that ends with the answer.
-func (g *gateway) admit(w http.ResponseWriter, r *http.Request) (client.Signer, bool) {
-	signer, found := g.signerOf(r)
-	if !found {
+// admit fails unless a request has a good token. If it has, its connection may stay. Otherwise that ends with the answer.
+func (g *gateway) admit(w http.ResponseWriter, r *http.Request) (caller, error) {
+	who, err := g.callerOf(r)
+	if err != nil {
 		w.Header().Set("Connection", "close")
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(strangerTime)) // Only a closed connection fails.
-		return signer, false
+		return who, err
 	}
 	if conn, ok := r.Context().Value(connKey{}).(*lobby.Conn); ok {
 		conn.Admit()
 	}
-	return signer, true
+	return who, nil
 }

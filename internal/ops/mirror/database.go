@@ -20,7 +20,7 @@ import (
 var schema string
 
 // layout is the version of the tables and of the saved sieve.
-const layout = 2
+const layout = 3
 
 // errUnsuitable marks a database that cannot have this mirror.
 var errUnsuitable = errors.New("the database cannot be used")
@@ -49,13 +49,21 @@ type database struct {
 }
 
 // send waits for the last script, and starts the next. None runs after one has failed.
-func (d *database) send(ctx context.Context) error {
+func (d *database) send(ctx context.Context) error { return d.sendThen(ctx, func() {}) }
+
+// sendThen also calls a function once the script has succeeded.
+func (d *database) sendThen(ctx context.Context, done func()) error {
 	if err := d.wait(); err != nil {
 		return err
 	}
 	sent := d.next
 	d.next = nil
-	d.running.Go(func() { d.failure = sent.run(ctx, link{d.conn.PgConn(), d.patience.limit(time.Now())}) })
+	d.running.Go(func() {
+		d.failure = sent.run(ctx, link{d.conn.PgConn(), d.patience.limit(time.Now())})
+		if d.failure == nil {
+			done()
+		}
+	})
 	return nil
 }
 
@@ -71,6 +79,8 @@ func (d *database) opening() []string {
 	return []string{
 		"BEGIN ISOLATION LEVEL READ COMMITTED", "SET LOCAL search_path = " + pgx.Identifier{d.schema}.Sanitize(),
 		"SET LOCAL tcp_keepalives_idle = 20", "SET LOCAL tcp_keepalives_interval = 10", "SET LOCAL tcp_keepalives_count = 3",
+		// Planning for the values at hand would go through every element of every array.
+		"SET LOCAL plan_cache_mode = force_generic_plan",
 	}
 }
 
@@ -171,7 +181,7 @@ func (d *database) begin() {
 }
 
 // commit saves the sieve together with all that it has let through.
-func (d *database) commit(ctx context.Context, s *sieve) error {
+func (d *database) commit(ctx context.Context, s *sieve, done func()) error {
 	var progress bytes.Buffer
 	if err := gob.NewEncoder(&progress).Encode(s); err != nil {
 		return err
@@ -184,7 +194,7 @@ func (d *database) commit(ctx context.Context, s *sieve) error {
 	}
 	d.next.add("COMMIT")
 	d.inTransaction = false
-	return d.send(ctx)
+	return d.sendThen(ctx, done)
 }
 
 // forgetState deletes a ledger's records and balances, including those whose keys are quoted.
@@ -239,12 +249,18 @@ func (d *database) undo(ctx context.Context, ledger string, height uint64) (map[
 			SELECT 2, ledger, height, time FROM events WHERE deal = d.deal UNION ALL
 			SELECT 3, split_part(ltrim(key, '"'), '/', 1), height, d.time FROM records WHERE deal = d.deal) AS rest
 		ORDER BY rank, ledger, height LIMIT 1) WHERE ledger = $1 AND height >= $2`, ledger, height)
-	batch.Queue(`WITH lost AS (DELETE FROM parts WHERE ledger = $1 AND height >= $2 RETURNING deal)
+	batch.Queue(`WITH lost AS (
+			UPDATE parts SET (ledgers, heights) = (SELECT array_agg(ledger), array_agg(height)
+				FROM unnest(ledgers, heights) AS part (ledger, height) WHERE ledger <> $1 OR height < $2)
+			WHERE $1 = ANY(ledgers) AND $2 <= ANY(heights)
+				AND EXISTS (SELECT FROM unnest(ledgers, heights) AS part (ledger, height) WHERE ledger = $1 AND height >= $2)
+			RETURNING deal)
 		INSERT INTO lacking (deal, ledger, certain) SELECT DISTINCT deal, $1, true FROM lost
 		ON CONFLICT (deal, ledger) DO UPDATE SET certain = true, batch = NULL`, ledger, height)
+	batch.Queue("DELETE FROM parts WHERE ledgers IS NULL")
 	batch.Queue(`WITH lost AS (DELETE FROM unseen WHERE ledger = $1 AND height >= $2 RETURNING deal)
 		INSERT INTO lacking (deal, ledger, certain) SELECT DISTINCT deal, $1, false FROM lost
-		WHERE NOT EXISTS (SELECT FROM parts WHERE deal = lost.deal AND ledger = $1) ON CONFLICT DO NOTHING`, ledger, height)
+		WHERE NOT EXISTS (SELECT FROM parts WHERE deal = lost.deal AND $1 = ANY(ledgers)) ON CONFLICT DO NOTHING`, ledger, height)
 	batch.Queue("DELETE FROM lacking l WHERE NOT EXISTS (SELECT FROM parts WHERE deal = l.deal)")
 	d.hasLacked = true
 	send := func(ctx context.Context) error { return d.conn.SendBatch(ctx, &batch).Close() }

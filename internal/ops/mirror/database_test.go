@@ -54,7 +54,7 @@ func (ts tables) save(height uint64, deal client.Deal) error {
 		At: client.Moment{Height: height, Time: at, Cursor: client.Cursor{Height: height}}, Deals: []client.Deal{deal},
 	})
 	ts.write(s.sift())
-	return ts.commit(ts.Context(), s)
+	return ts.commit(ts.Context(), s, func() {})
 }
 
 func (ts tables) expect(query, want string) {
@@ -72,6 +72,7 @@ func TestOutsideEveryColumnArrivesAsItWas(t *testing.T) {
 	full := client.Deal{
 		Index: 3, Submitter: "alice", ID: "d1", Signers: []string{"alice", "bob"}, Method: "bank.pay",
 		Args: []byte("[1]"), Result: []byte("null"),
+		Actors:   []*wire.Actor{{Name: "ann", Authority: wire.NewAuthority([]string{"maker"}, nil)}},
 		Records:  []client.RecordChange{{Key: "cash/bank/é", JSON: []byte("true")}},
 		Postings: []client.BalanceChange{{Key: "cash/bank/a", Amount: -5, Balance: 1 << 62}},
 		Events:   []client.DealEvent{{Name: "bare"}, {Contract: "bank", Name: "paid", Data: []byte("7")}},
@@ -81,8 +82,9 @@ func TestOutsideEveryColumnArrivesAsItWas(t *testing.T) {
 	}
 	const deal, at = "ab000000-0000-0000-0000-00000000000", `"2031-02-03 04:05:06.007+00"`
 	const place = "(" + deal + "1,cash,1,3," + at
-	ts.expect("TABLE deals", "("+deal+`1,cash,alice,d1,"{alice,bob}",bank.pay,[1],null,cash,1,`+at+") "+
-		"("+deal+"2,cash,,,,,,,cash,2,"+at+")")
+	ts.expect("TABLE deals", "("+deal+`1,cash,alice,d1,"{alice,bob}",bank.pay,[1],null,cash,1,`+at+
+		`,"[{""name"": ""ann"", ""roles"": [""maker""], ""member"": """", ""public_key"": """"}]") `+
+		"("+deal+"2,cash,,,,,,,cash,2,"+at+",)")
 	ts.expect("TABLE events", place+`,0,"",bare,) `+place+",1,bank,paid,7)")
 	ts.expect("TABLE postings", place+",cash/bank/a,-5,4611686018427387904)")
 	ts.expect("TABLE records", "(cash/bank/é,true,1,"+deal+"1)")
@@ -118,7 +120,7 @@ func (ts tables) run(sql string) {
 func (ts tables) saveParts(parts ...*part) {
 	ts.Helper()
 	ts.write(&sifted{parts: parts})
-	if err := cmp.Or(ts.commit(ts.Context(), new(sieve)), ts.wait()); err != nil {
+	if err := cmp.Or(ts.commit(ts.Context(), new(sieve), func() {}), ts.wait()); err != nil {
 		ts.Fatal(err)
 	}
 }
@@ -306,7 +308,7 @@ func TestOutsideAMissingPartIsInSplitsUntilItComes(t *testing.T) {
 		{"cash", &wire.StreamCount{Received: 1}, nil, "(cashfalse)"}, {"cash", &wire.StreamCount{Received: 2}, nil, "(none)"},
 	} {
 		ts.write(s.block(step.ledger, step.count, step.deals...))
-		if err := cmp.Or(ts.commit(t.Context(), s.sieve), ts.wait()); err != nil {
+		if err := cmp.Or(ts.commit(t.Context(), s.sieve, func() {}), ts.wait()); err != nil {
 			t.Fatal(err)
 		}
 		ts.expect(splits, step.want)

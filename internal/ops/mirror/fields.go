@@ -37,6 +37,8 @@ func (f fields) text(text string) fields {
 	return append(f.length(len(text)), text...)
 }
 
+func (f fields) bytes(value []byte) fields { return append(f.length(len(value)), value...) }
+
 func (f fields) textOrNull(text string) fields {
 	if text == "" {
 		return f.null()
@@ -54,6 +56,15 @@ func (f fields) jsonb(value []byte) fields {
 	return append(append(f.length(1+len(value)), version), value...)
 }
 
+// json is jsonb for an array of texts, which the statement must cast. PostgreSQL then reads each value in the same memory,
+// where for an array of jsonb it would keep kilobytes for each until the statement ended.
+func (f fields) json(value []byte) fields {
+	if len(value) == 0 {
+		return f.null()
+	}
+	return f.bytes(asJSONB(value))
+}
+
 // uuid is null for no reference.
 func (f fields) uuid(reference string) fields {
 	if reference == "" {
@@ -69,7 +80,6 @@ const (
 	booleans   = pgtype.BoolOID
 	bigints    = pgtype.Int8OID
 	timestamps = pgtype.TimestamptzOID
-	jsonbs     = pgtype.JSONBOID
 	uuids      = pgtype.UUIDOID
 )
 

@@ -30,7 +30,8 @@ CREATE TABLE deals (
     result    jsonb,
     ledger    text NOT NULL,
     height    bigint NOT NULL,
-    time      timestamptz NOT NULL
+    time      timestamptz NOT NULL,
+    actors    jsonb
 );
 CREATE INDEX ON deals (id) WHERE id IS NOT NULL;
 
@@ -75,17 +76,21 @@ CREATE TABLE balances (
     balance bigint NOT NULL
 ) WITH (fillfactor = 70);
 
--- Where each part of a deal across ledgers is.
+-- Where the parts of a deal across ledgers are. Those that are stored together share a row.
 CREATE TABLE parts (
-    deal   uuid NOT NULL,
-    ledger text NOT NULL,
-    height bigint NOT NULL
+    deal    uuid NOT NULL,
+    ledgers text[],
+    heights bigint[]
 );
 CREATE INDEX ON parts (deal);
 ALTER TABLE parts REPLICA IDENTITY FULL;
 
 -- The ledgers that may have a part which the member cannot see, in a block up to that height.
-CREATE TABLE unseen (LIKE parts);
+CREATE TABLE unseen (
+    deal   uuid NOT NULL,
+    ledger text NOT NULL,
+    height bigint NOT NULL
+);
 ALTER TABLE unseen REPLICA IDENTITY FULL;
 
 -- The parts that the mirror has seen a cut take away, and those that it cannot rule out until a ledger reaches a batch.

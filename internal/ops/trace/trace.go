@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/wire"
 )
 
@@ -36,7 +38,23 @@ func Tree(outcome *wire.Outcome, spans []*wire.Span) *Segment {
 		}
 		byPath[parent].Calls = append(byPath[parent].Calls, byPath[path])
 	}
+	byPath[""].followCallers()
 	return byPath[""]
+}
+
+// followCallers moves each call that seems to start before its caller to that start. Each is timed by its own ledger's clock,
+// and those differ.
+func (s *Segment) followCallers() {
+	for _, call := range s.Calls {
+		if early := s.StartedMs - call.StartedMs; early > 0 {
+			call.Span = proto.CloneOf(call.Span)
+			call.StartedMs += early
+			if call.EndedMs != nil {
+				*call.EndedMs += early
+			}
+		}
+		call.followCallers()
+	}
 }
 
 // Draw visits the segments from the top down. Each label is the segment's method, after the branches that lead to it.

@@ -28,3 +28,14 @@ a/x.root: from 0 ms
 		t.Errorf("drew%s\nwant%s", &drawn, want)
 	}
 }
+
+func TestNoCallStartsBeforeItsCaller(t *testing.T) {
+	spans := []*wire.Span{
+		{Path: []byte{0}, Method: "b/x.first", StartedMs: 40, EndedMs: new(int32(90))},
+		{Path: []byte{0, 0}, Method: "c/x.second", StartedMs: -5, EndedMs: new(int32(15))},
+	}
+	second := trace.Tree(&wire.Outcome{Method: "a/x.root"}, spans).Calls[0].Calls[0]
+	if second.Timing() != "40 to 60 ms" || spans[1].StartedMs != -5 || *spans[1].EndedMs != 15 {
+		t.Errorf("it ran %s, and its span is now %v", second.Timing(), spans[1])
+	}
+}

@@ -56,8 +56,16 @@ type Health struct {
 	Ports       []Port     `json:"ports,omitempty"`
 	// Sites has the names of the validators in each site, if any have named one.
 	Sites map[string][]string `json:"sites,omitempty"`
+	// WithoutApprover names the validators whose node keys govern.
+	WithoutApprover []string `json:"without_approver,omitempty"`
 	// Warnings come from so few validators that the ledger is healthy all the same.
 	Warnings []string `json:"warnings,omitempty"`
+	// Slow names the disks, processors, links and overloads that delay it.
+	Slow []string `json:"slow,omitempty"`
+	// Relayed are those of the warnings that validators have given in their own words. Doubted is set if one of them would be
+	// a problem if more gave it, and is not merely of slowness.
+	Relayed []string `json:"-"`
+	Doubted bool     `json:"-"`
 
 	// Validators are those that were asked, and Seats says which of them are ready. Inspection is there whenever Flight is.
 	Validators *wire.ValidatorSet `json:"-"`
@@ -71,6 +79,8 @@ type Health struct {
 	TurnedAway error `json:"-"`
 
 	answers, closed bool
+	// reports are by seat, and nil for one that has not answered.
+	reports []*wire.HealthResponse
 	// entered has the digest of the latest cut of each validator that has named one.
 	entered map[string][]byte
 }
@@ -176,14 +186,15 @@ func (h *Health) addValidators(ctx context.Context, c *client.Client) {
 
 func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthResponse]) {
 	h.Validators, h.Epoch, h.Seats = set, set.GetEpoch(), make([]bool, set.Seats())
-	h.Up = make([]bool, set.Seats())
+	h.Up, h.WithoutApprover = make([]bool, set.Seats()), set.WithoutApprover()
 	var answering []*wire.HealthResponse
 	for seat, reply := range replies {
+		h.reports = append(h.reports, reply.value)
 		switch h.Up[seat] = reply.err == nil; {
 		case reply.err != nil:
 			h.problem("%s (seat %d, %s) does not answer", reply.from.Name, seat, reply.from.ApiAddress)
 		case !reply.value.Answers():
-			h.problem("%s (seat %d) is catching up, at block %d", reply.from.Name, seat, reply.value.Height)
+			h.problem("%s (seat %d) is catching up, at block %d by its own word", reply.from.Name, seat, reply.value.Height)
 		case !reply.value.Ready:
 			answering = append(answering, reply.value)
 		default:
@@ -191,6 +202,7 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 			h.Ready++
 		}
 	}
+	h.doubtLoneClaims(replies)
 	h.addStalled(replies)
 	h.addWarnings(replies)
 	h.addHistory(replies)
@@ -199,6 +211,9 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 	h.addFormat(set, replies)
 	h.addUnreachable(replies)
 	h.addBrokenLinks(replies)
+	h.addSlowness(replies)
+	h.addPoorLinks(replies)
+	h.addDistance(replies)
 	h.addSites(answering)
 	h.addMissingBackup(answering)
 	h.checkQuorum()
@@ -218,6 +233,26 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 			h.Ready--
 		}
 	}
+}
+
+// doubtLoneClaims counts no seat as ready if at most f say so, while more than f say that they are stalled.
+func (h *Health) doubtLoneClaims(replies []reply[*wire.HealthResponse]) {
+	stalled := 0
+	for _, reply := range replies {
+		if reply.err == nil && reply.value.Answers() && !reply.value.Ready {
+			stalled++
+		}
+	}
+	if faulty := h.Validators.Faulty(); h.Ready > faulty || stalled <= faulty {
+		return
+	}
+	for seat, reply := range replies {
+		if h.Seats[seat] {
+			h.problem("%s (seat %d) says that it is ready, which too few others bear out", reply.from.Name, seat)
+			h.Seats[seat] = false
+		}
+	}
+	h.Ready = 0
 }
 
 // checkQuorum puts its problem first, since most others follow from it.
@@ -267,11 +302,13 @@ func (h *Health) addWarnings(replies []reply[*wire.HealthResponse]) {
 		}
 	}
 	for _, warning := range slices.Sorted(maps.Keys(sayers)) {
+		h.Doubted = h.Doubted || reason.IsProblem(warning) && !reason.IsOfSlowness(warning)
 		h.relay("warning from "+strings.Join(sayers[warning], ", "), warning)
 	}
 	if warners > h.Validators.Faulty() {
 		h.Problems, h.Warnings = append(h.Problems, h.Warnings...), nil
 	}
+	h.Relayed = slices.Clone(h.Warnings)
 }
 
 func (h *Health) relay(lead, warning string) {

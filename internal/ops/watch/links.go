@@ -14,10 +14,17 @@ func (h *Health) addBrokenLinks(replies []reply[*wire.HealthResponse]) {
 			if !a.value.Answers() || !b.value.Answers() {
 				continue // That seat is named already.
 			}
-			if slices.Contains(a.value.Unlinked, b.from.Name) || slices.Contains(b.value.Unlinked, a.from.Name) {
-				h.problem("the link between %s (seat %d) and %s (seat %d) is down: check routes and firewalls at both ends",
-					a.from.Name, low, b.from.Name, high)
+			sayer := "both say"
+			switch byA, byB := slices.Contains(a.value.Unlinked, b.from.Name), slices.Contains(b.value.Unlinked, a.from.Name); {
+			case !byA && !byB:
+				continue
+			case !byB:
+				sayer = a.from.Name + " says"
+			case !byA:
+				sayer = b.from.Name + " says"
 			}
+			h.problem("the link between %s (seat %d) and %s (seat %d) is down, as %s: check routes and firewalls at both ends",
+				a.from.Name, low, b.from.Name, high, sayer)
 		}
 	}
 }

@@ -45,6 +45,10 @@ func WhySuspended(status *wire.PortStatus) string {
 		"since a lost block had done away with %.500s", strings.Join(status.Revoked, "; "))
 }
 
+// WhyUnnamed says what a port waits for, if its outside system has carried out lost deals that no repair has named.
+const WhyUnnamed = "has paid for deals that a cut has lost and nobody has named, so it refuses every id but a new UUIDv7 " +
+	"until `propose port-repair --paid DEAL --all-named`"
+
 // judgePort leaves splits to the validators' warnings, which need no key.
 func (h *Health) judgePort(status *wire.PortStatus, nowMs int64) {
 	p := Port{
@@ -55,6 +59,9 @@ func (h *Health) judgePort(status *wire.PortStatus, nowMs int64) {
 	tooLong := stuckAfter + time.Duration(status.Port.GetPatienceMs())*time.Millisecond
 	if len(status.Revoked) > 0 {
 		h.problem("its port %s %s", p.Name, WhySuspended(status))
+	}
+	if status.UnnamedMs > 0 {
+		h.problem("its port %s %s", p.Name, WhyUnnamed)
 	}
 	if status.Stop == wire.PortStop_PORT_STOP_CUT {
 		h.problem("its port %s takes no deals since a cut or a new founding, until `port audit` reconciles", p.Name)

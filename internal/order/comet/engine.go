@@ -50,6 +50,7 @@ const (
 // engine is the concurrent face of a replica.
 type engine struct {
 	order.Config
+	unreadable order.Unreadable
 	inbox      *inbox
 	fetches    *mailbox[uint64]   // the height that each peer last asked for
 	laggards   *mailbox[struct{}] // peers that have asked where this validator is, from behind it
@@ -154,7 +155,7 @@ func (e *engine) Receive(from order.NodeKey, data []byte) {
 	}
 	switch {
 	case err != nil:
-		e.Log.Debug("bad ordering message", "error", err)
+		e.unreadable.Note(e.Log, from, err)
 	case message.GetFetch() != nil:
 		e.fetches.put(from, message.Height)
 	case !e.inbox.put(envelope{from, message, len(data), time.Now()}):

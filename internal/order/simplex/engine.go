@@ -36,6 +36,8 @@ type engine struct {
 	inbox  *inbox
 	signed order.SignedQueue
 
+	unreadable order.Unreadable
+
 	// Only the ordering thread touches the replica and its log.
 	replica *replica.Replica
 	log     *blocklog.Log
@@ -129,7 +131,10 @@ func (e *engine) order(ctx context.Context) error {
 
 func (e *engine) step() (next time.Duration, err error) {
 	signed := e.signed.Take()
-	e.log.AddSigned(signed)
+	if len(signed) > 0 {
+		e.log.AddSigned(signed)
+		e.replica.Recording()
+	}
 	e.inbox.drain(e.replica)
 	e.log.Prune(e.floor.Load())
 	e.publishLeader()
@@ -142,7 +147,7 @@ func (e *engine) step() (next time.Duration, err error) {
 			e.config.Recorded(len(signed))
 		}
 	}
-	return next, err
+	return next, cmp.Or(err, e.log.Flush())
 }
 
 func (e *engine) publishLeader() {
@@ -191,7 +196,7 @@ func (e *engine) execute(ctx context.Context) error {
 func (e *engine) Receive(from order.NodeKey, encoded []byte) {
 	message, err := replica.Decode(encoded)
 	if err != nil {
-		e.config.Log.Debug("dropped an ordering message", "error", err)
+		e.unreadable.Note(e.config.Log, from, err)
 		return
 	}
 	e.inbox.receive(from, message, len(encoded))

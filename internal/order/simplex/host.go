@@ -35,6 +35,14 @@ func newHost(config order.Config, verify func([]identity.Claim) []bool) *host {
 	}
 }
 
+func (h *host) SendWithin(to order.NodeKey, message []byte, within time.Duration) {
+	if lazy, can := h.Network.(order.LazyNetwork); can && within > 0 {
+		lazy.SendWithin(to, message, within)
+	} else {
+		h.Send(to, message)
+	}
+}
+
 func (h *host) Now() time.Duration { return h.config.Runtime.Since(h.origin) }
 
 func (h *host) Sign(digest identity.Digest) ([]byte, error) {

@@ -2,6 +2,7 @@ package certify_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -108,6 +109,28 @@ func TestGatheringPassesOverBadShares(t *testing.T) {
 			if after, _ := verifier.Work(); block > 0 && after.Checks-before.Checks != 3 {
 				t.Errorf("two known liars cost %d checks, want 3", after.Checks-before.Checks)
 			}
+		}
+	})
+}
+
+func TestASumIsTrueOnlyIfItsSharesAre(t *testing.T) {
+	eachScheme(t, func(t *testing.T, c *certifytest.Committee) {
+		verifier, header, shares := certify.NewVerifier(), []byte("a header"), make([][]byte, 7)
+		for seat := 1; seat < 7; seat++ {
+			if sum := verifier.Gather(c.Set, header).Sum(shares); sum != nil != (seat > 5) {
+				t.Fatalf("%d shares made %v", seat-1, sum)
+			}
+			shares[seat] = c.Certify(header, seat).Signature
+		}
+		sound := verifier.Gather(c.Set, header).Sum(shares)
+		shares[3] = c.Certify([]byte("another header"), 3).Signature
+		spoiled := verifier.Gather(c.Set, header).Sum(shares)
+		if work, _ := verifier.Work(); work.Checks != 0 {
+			t.Errorf("the sums took %d checks", work.Checks)
+		}
+		verdicts := verifier.Certificates([]certify.Claim{{Set: c.Set, Certificate: sound}, {Set: c.Set, Certificate: spoiled}})
+		if sound.GetSigners() != 0b0111110 || !verdicts[0] || verdicts[1] {
+			t.Errorf("the signers are %b, and the verdicts %v", sound.GetSigners(), verdicts)
 		}
 	})
 }
@@ -258,5 +281,18 @@ func BenchmarkCertificates(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// A founder may run with an address that no newcomer could have.
+func TestAValidatorThatGetsAnApproverIsNoNewcomer(t *testing.T) {
+	consortium := make([]byte, 32)
+	first := certifytest.New("cash", wire.Scheme_SCHEME_ED25519)
+	first.Set.Validators[0].PeerAddress = "mis spelt:1"
+	next := first.Rotate()
+	next.Set.Validators[0].ApproverKey = certifytest.Key("approver").Public().(ed25519.PublicKey)
+	handover := certifytest.NewChain(consortium, first).HandOver(&wire.Header{}, next)
+	if _, err := certify.Follow(certify.NewVerifier(), consortium, first.Set, []*wire.Certificate{handover}); err != nil {
+		t.Error(err)
 	}
 }

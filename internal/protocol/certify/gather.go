@@ -52,6 +52,23 @@ func (g *Gathering) Add(seat int, share []byte) *wire.Certificate {
 	return g.certificate
 }
 
+// Sum joins the first quorum of some shares, which are listed by seat. It checks nothing, so the certificate may be false.
+// It returns nil if they cannot be joined.
+func (g *Gathering) Sum(bySeat [][]byte) *wire.Certificate {
+	sum := &wire.Certificate{Header: g.header}
+	var shares [][]byte
+	for seat, share := range bySeat[:g.roster.seats] {
+		if share != nil && len(shares) < g.roster.quorum {
+			shares, sum.Signers = append(shares, share), sum.Signers|1<<seat
+		}
+	}
+	sum.Signature = Join(g.roster.scheme, shares)
+	if sum.Signature == nil || len(shares) < g.roster.quorum {
+		return nil
+	}
+	return sum
+}
+
 func (g *Gathering) join(signers uint32) bool {
 	var shares [][]byte
 	for _, seat := range Seats(signers) {

@@ -56,14 +56,15 @@ func (k Keys) Scope(member string, key []byte) (Scope, error) {
 // Consent returns why a signature, if it is genuine, does not bind a member to a call.
 func (k Keys) Consent(member string, call *wire.Call, signature *wire.Signature) error {
 	scope, err := k.Signer(member, call.Method, signature.GetPublicKey())
-	if err != nil && scope.isMark(call.Method) && call.ContractVersion == request.MarkVersion && scope.callsHere() {
-		err = nil // It could use up an id anyway.
+	marks := scope.isMark(call.Method) && call.ContractVersion == request.MarkVersion // One key could use up an id anyway.
+	if err != nil && marks && scope.callsHere() {
+		err = nil
 	}
 	switch {
 	case err != nil:
 	case signature.Second != nil:
 		_, err = k.Signer(member, call.Method, signature.Second.PublicKey)
-	case scope.grant.GetPaired() && !call.DryRun:
+	case scope.grant.GetPaired() && !call.DryRun && !marks:
 		err = ScopeError{fmt.Errorf("a call by %s/%s needs a second key: prepare a draft, and have a colleague sign it too",
 			member, scope.grant.Name)}
 	}
@@ -90,10 +91,14 @@ func (k Keys) Signer(member, method string, key []byte) (Scope, error) {
 
 // AppendActors appends the delegates that have made a signature to which Consent has agreed.
 func (k Keys) AppendActors(actors []*wire.Actor, member string, signature *wire.Signature) []*wire.Actor {
-	for _, key := range [][]byte{signature.PublicKey, signature.Second.GetPublicKey()} {
-		if place := Index(k.Delegates[member], key); place >= 0 && !k.Members[member].HasKey(key) {
-			grant := k.Delegates[member][place]
-			actors = append(actors, &wire.Actor{Member: k.Members[member].Name, Name: grant.Name, PublicKey: grant.PublicKey})
+	own, keys := k.Members[member], [][]byte{signature.PublicKey, signature.Second.GetPublicKey()}
+	for n, key := range keys {
+		if place := Index(k.Delegates[member], key); place >= 0 && !own.HasKey(key) {
+			grant, other := k.Delegates[member][place], keys[1-n]
+			actors = append(actors, &wire.Actor{
+				Member: own.Name, Name: grant.Name, PublicKey: grant.PublicKey, Authority: grant.Authority,
+				BesideMember: len(other) > 0 && own.HasKey(other),
+			})
 		}
 	}
 	return actors

@@ -12,13 +12,16 @@ var (
 	PortNeedsFormat = define("port_needs_format", "port %s can be used only if every ledger on the way from the root has format 7")
 	PortFull        = define("port_full", "port %s has as many orders as it can carry")
 	PortPaid        = define("port_paid", "port %s has carried out this call once, in a block that a cut has lost, so it is split")
-	PortBusy        = define("port_busy", "the outside system behind port %s cannot grant this now")
+	PortMayHavePaid = define("port_may_have_paid",
+		"port %s may have carried out this call in a block that a cut has lost: keep its id until operators have named those deals")
+	PortBusy = define("port_busy", "the outside system behind port %s cannot grant this now")
 )
 
 // IsOfPort reports whether a refusal is a port's, and says nothing of that port's ledger.
 func (c Cause) IsOfPort() bool {
 	return slices.Contains([]Cause{
 		PortSilent, PortClosed, PortStopped, PortSuspended, PortLeftOut, PortNeedsFormat, PortFull, PortBusy, PortPaid,
+		PortMayHavePaid,
 	}, c)
 }
 
@@ -46,6 +49,7 @@ var (
 	BadRepair = define("bad_repair",
 		"a repair names each id once, and can order tries, confirms, cancels and one instruction, with terms of at most %s bytes")
 	OrderNotForgotten = define("order_not_forgotten", "order %s is not one that a cut has lost, or has been entered already")
+	NothingLostByCut  = define("nothing_lost_by_cut", "ledger %s has had no cut, so its ports have paid no deal that it has lost")
 	TooManyPorts      = define("too_many_ports", "a ledger can have %s ports")
 	PortOrContract    = define("port_or_contract",
 		"%s can be a contract or a port with callers, and cannot change from one to the other")

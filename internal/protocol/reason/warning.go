@@ -22,6 +22,17 @@ func IsGrave(warning string) bool {
 	return warning == BackupExposed || warning == BackupVersionsExposed || warning == BackupVersionsUnknown
 }
 
+// These begin the warnings of a validator that finds itself slower than the others.
+const (
+	Lagging   = "this validator executes blocks "
+	Declining = "this validator declines to lead, because "
+)
+
+// IsOfSlowness reports whether a text holds one of those.
+func IsOfSlowness(text string) bool {
+	return strings.Contains(text, Lagging) || strings.Contains(text, Declining)
+}
+
 // LateTimers begins the warnings about contracts' timers. They hold up nothing either.
 const LateTimers = "timers are late: "
 

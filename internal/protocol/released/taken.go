@@ -31,6 +31,7 @@ func CheckTaken(format uint32, ledger string, proposal *wire.Proposal) error {
 		}
 		return false
 	}
+	namesRawIDs := func(part *wire.Proposal) bool { return len(part.GetActivation().GetRawIds().GetPrefixes()) > 0 }
 	refused := "takes no other proposal"
 	switch {
 	case proposal.GetUpgrade() != nil:
@@ -38,6 +39,8 @@ func CheckTaken(format uint32, ledger string, proposal *wire.Proposal) error {
 	case !rule.FitToRun.In(format):
 	case !rule.FitToSettle.In(format) && slices.ContainsFunc(proposal.Parts(), settles):
 		refused = "accepts no cut, and fences or settles no tree,"
+	case !rule.HiddenIDsRefused.In(format) && slices.ContainsFunc(proposal.Parts(), namesRawIDs):
+		refused = "takes no prefix of raw ids, under which a call could probe hidden keys,"
 	default:
 		return nil
 	}

@@ -139,7 +139,7 @@ func FlawOfPort(proposed *wire.Port) *Flaw {
 // FlawOfRepair returns nil if there is none.
 func FlawOfRepair(repair *wire.PortRepair) *Flaw {
 	named := len(repair.Orders) + len(repair.WriteOff) + len(repair.Forgotten)
-	if named == 0 && !repair.Resume && repair.Lost == nil {
+	if named == 0 && !repair.Resume && repair.Lost == nil && len(repair.Paid) == 0 && !repair.AllNamed {
 		return flaw(reason.NoChange)
 	}
 	ids, sound := map[string]bool{}, !slices.ContainsFunc(repair.WriteOff, isNoOrderID)
@@ -154,6 +154,9 @@ func FlawOfRepair(repair *wire.PortRepair) *Flaw {
 	for _, order := range repair.Forgotten {
 		ids[string(order.Id)], sound = true, sound && !isNoOrderID(order.Id) && namesDealOrNone(order)
 	}
+	for _, deal := range repair.Paid {
+		sound = sound && deal.Root != "" && len(deal.Id) == 0 && namesDealOrNone(deal)
+	}
 	for _, order := range repair.Deals {
 		sound = sound && ids[string(order.Id)] && namesDealOrNone(order)
 	}
@@ -164,6 +167,9 @@ func FlawOfRepair(repair *wire.PortRepair) *Flaw {
 }
 
 func namesDealOrNone(order *wire.NamedOrder) bool {
+	if len(order.Terms) > limits.PortTermsBytes {
+		return false
+	}
 	if len(order.Signers) == 0 {
 		return order.Root == "" && order.Call == ""
 	}

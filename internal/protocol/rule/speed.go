@@ -11,6 +11,7 @@ const (
 const (
 	OpenSlots         Rule = 7 // distant validators vote in several slots at once, and anticipate several blocks
 	AnticipatedShares Rule = 7 // a validator sends its own ledger the share of a block that is not final yet
+	QuietShares       Rule = 7 // a distant validator sends its share only to the seats that will join it
 	PlacedLeaders     Rule = 7 // leaders are chosen by distance, and hand the lead over themselves
 	Handicaps         Rule = 7 // seats tell each other how long they would hold blocks up, and one that limps does not lead
 	ToldShedding      Rule = 7 // a validator tells the others while it sheds load

@@ -27,6 +27,8 @@ type Options struct {
 	Start time.Time
 	// SlackMs is how far the validators' clocks may be from the driver's.
 	SlackMs float64
+	// Clients is how many send the institutions' calls. Zero is one for each institution.
+	Clients int
 	// Followers is how many programs of each institution follow its history during the run.
 	Followers int
 	// Statuses is how many status queries are sent for each deal.

@@ -37,6 +37,7 @@ type driver struct {
 	usage    *Usage
 	unrest   error // why the network did not come to rest
 
+	clients   clients
 	followers *followers
 	following *Following
 	statuses  Statuses
@@ -71,6 +72,11 @@ func (d *driver) run(ctx context.Context, to io.Writer) error {
 		defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	}
 	lines := d.readAhead(ctx, cancel)
+	d.clients = newClients(d.network, d.options.Clients)
+	defer d.clients.close()
+	if err := d.clients.connect(ctx, d.network); err != nil {
+		return err
+	}
 	d.followers = d.startFollowers(ctx)
 	if err := d.awaitStart(ctx); err != nil {
 		return err
@@ -94,6 +100,7 @@ func (d *driver) run(ctx context.Context, to io.Writer) error {
 	stopWatching()
 	watchers.Wait()
 	d.usage.LatestSendMs = latestMs
+	d.usage.chargeLeaders(d.start, d.terms)
 	following, err := d.followers.finish(ctx)
 	d.following = following
 	d.trouble(err)
@@ -173,11 +180,12 @@ func (d *driver) dispatch(ctx context.Context, lines <-chan *workload.Line, faul
 	return latestMs
 }
 
-// awaitOutcomes gives up in the end by closing the client, which answers what is left as unknown.
+// awaitOutcomes gives up in the end by closing the clients, which answer what is left as unknown.
 func (d *driver) awaitOutcomes(ctx context.Context) error {
 	ctx, cancel := within(ctx, d.longest+recoveryTime, "waiting for the last outcomes")
 	defer cancel()
 	defer context.AfterFunc(ctx, d.network.Client.Close)()
+	defer context.AfterFunc(ctx, d.clients.close)()
 	d.pending.Wait()
 	return context.Cause(ctx)
 }

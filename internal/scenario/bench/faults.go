@@ -23,6 +23,9 @@ func newFaults(ctx context.Context, d *driver) *faults {
 }
 
 func (f *faults) queue(line *workload.Line) {
+	if f.driver.network.devnet == nil { // Connect has let only the first layout pass.
+		return
+	}
 	name := line.Ledger
 	if fault.Kinds[line.Kind].Network {
 		name = ""

@@ -108,8 +108,10 @@ func Start(ctx context.Context, w *workload.Workload, options Devnet) (*Network,
 	return network, nil
 }
 
-// Connect opens a running network, and makes sure that it is in a workload's first state.
+// Connect opens a running network, and makes sure that it is in a workload's first state. Its validators stay where they are,
+// so it takes the workload's first layout out of its faults.
 func Connect(ctx context.Context, dir string, w *workload.Workload) (*Network, error) {
+	w.Faults = slices.DeleteFunc(w.Faults, func(line *workload.Line) bool { return line.Kind == "sites" && line.AtMs == 0 })
 	if len(w.Faults) > 0 {
 		return nil, errors.New("a workload's faults can be applied only to a devnet that bench starts itself")
 	}

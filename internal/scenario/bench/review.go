@@ -127,10 +127,7 @@ func (r *Report) Print(out io.Writer) {
 	if r.Figures != nil {
 		deals = r.Committed
 		r.Figures.Print(out)
-		fmt.Fprintf(out, "Deals       %.0f committed a second, p50 %s ms, p99 %s ms, %d of %d refused\n",
-			r.CommittedPerS, figures.Latency(r.P50Ms), figures.Latency(r.P99Ms), r.Refused, r.Count)
-		fmt.Fprintf(out, "Seconds     the worst was second %d, with p99 %s ms; %d had a p99 over 1 s\n",
-			r.Worst.Second, figures.Latency(r.Worst.P99Ms), r.Worst.Slow)
+		r.PrintSummary(out)
 	}
 	printTerms(out, r.Leaders)
 	if r.Seed != nil {

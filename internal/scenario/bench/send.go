@@ -31,7 +31,7 @@ func (d *driver) call(line *workload.Line, answer *history.Line) {
 		call.Patience = client.OneAttempt
 	}
 	d.longest = max(d.longest, line.Patience()+line.Deadline())
-	d.network.Client.Go(call, client.Callbacks{
+	d.clients.of(line).Go(call, client.Callbacks{
 		Saved: func(_ *client.Outcome, err error) {
 			answer.SavedMs = d.nowMs()
 			if err != nil {
@@ -43,6 +43,7 @@ func (d *driver) call(line *workload.Line, answer *history.Line) {
 				d.fail(answer, err)
 				return
 			}
+			answer.LastSentMs = max(d.ms(outcome.SentAt), 0)
 			answer.Attempts, answer.Commit = int(outcome.Attempt), &history.Commit{
 				StartedMs: d.ms(time.UnixMilli(outcome.StartedMs)), DecidedMs: d.ms(time.UnixMilli(outcome.DecidedMs)),
 				AppliedMs: d.nowMs(), Result: outcome.Result,

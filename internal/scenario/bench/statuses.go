@@ -34,7 +34,7 @@ func (d *driver) askStatuses(ctx context.Context, line *workload.Line) {
 		d.pending.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, statusWait)
 			defer cancel()
-			_, err := d.network.Client.Status(ctx, submitter, workload.LedgerOf(line.Call), submitter.Name, line.ID)
+			_, err := d.clients.of(line).Status(ctx, submitter, workload.LedgerOf(line.Call), submitter.Name, line.ID)
 			d.statuses.mu.Lock()
 			defer d.statuses.mu.Unlock()
 			d.statuses.Asked++

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
+
+	"harbourline.example/calltree/internal/scenario/workload"
 )
 
 const megabyte = 1 << 20
@@ -26,16 +28,48 @@ type Usage struct {
 	ProxyLateMs         float64 `json:"proxy_late_ms,omitzero"`
 	Validators          int     `json:"validators"`
 	ValidatorCPUSeconds float64 `json:"validator_cpu_seconds"`
+	// LeaderCPUSeconds is the part of that which validators used while they led.
+	LeaderCPUSeconds float64 `json:"leader_cpu_seconds"`
 	// MeanMB and LargestMB are the validators' resident memory, sampled each second.
 	MeanMB    []int `json:"mean_mb"`
 	LargestMB []int `json:"largest_mb"`
 	Work      *Work `json:"work,omitzero"`
+
+	samples []cpuSample
+}
+
+type seat struct {
+	ledger string
+	number int
+}
+
+// cpuSample is the processor time that each seat had used by a moment.
+type cpuSample struct {
+	at      time.Time
+	seconds map[seat]float64
+}
+
+// chargeLeaders adds up the time that seats used in their terms, which count from a start.
+func (u *Usage) chargeLeaders(start time.Time, terms []Term) {
+	for n := 1; n < len(u.samples); n++ {
+		before, after, leaders := u.samples[n-1], u.samples[n], map[string]int{}
+		for _, term := range terms {
+			if start.Add(workload.Milliseconds(term.FromMs)).Before(after.at) {
+				leaders[term.Ledger] = term.Seat
+			}
+		}
+		for ledger, number := range leaders {
+			u.LeaderCPUSeconds += max(after.seconds[seat{ledger, number}]-before.seconds[seat{ledger, number}], 0)
+		}
+	}
 }
 
 // measure samples each second until the context ends.
 func (n *Network) measure(ctx context.Context) *Usage {
 	began, u, workBefore := time.Now(), &Usage{}, n.work(ctx)
-	driverBefore, validatorsBefore := n.sample(&Usage{})
+	var first Usage
+	driverBefore, validatorsBefore := n.sample(&first)
+	u.samples = first.samples
 	for running := true; running; {
 		running = sleep(ctx, time.Second)
 		driver, validators := n.sample(u)
@@ -54,13 +88,16 @@ func (n *Network) sample(u *Usage) (driverSeconds, validatorSeconds float64) {
 	u.DriverPeakMB = max(u.DriverPeakMB, driverMB)
 	validators := n.validators()
 	var running, totalMB, largestMB int
+	sample := cpuSample{time.Now(), map[seat]float64{}}
 	for _, v := range validators {
-		validatorSeconds += v.EndedCPU.Seconds()
+		used := v.EndedCPU.Seconds()
 		if v.PID != 0 {
 			seconds, mb := measureProcess(v.PID)
-			validatorSeconds, running, totalMB, largestMB = validatorSeconds+seconds, running+1, totalMB+mb, max(largestMB, mb)
+			used, running, totalMB, largestMB = used+seconds, running+1, totalMB+mb, max(largestMB, mb)
 		}
+		validatorSeconds, sample.seconds[seat{v.Ledger, v.Seat}] = validatorSeconds+used, used
 	}
+	u.samples = append(u.samples, sample)
 	if running > 0 {
 		u.Validators, u.MeanMB, u.LargestMB = len(validators), append(u.MeanMB, totalMB/running), append(u.LargestMB, largestMB)
 	}
@@ -89,6 +126,7 @@ func (u *Usage) print(out io.Writer, deals int) {
 	if u.Validators > 0 {
 		fmt.Fprintf(out, "Validators  all %d: %s; each at most %d MB on average, and the largest %d MB\n",
 			u.Validators, cost(u.ValidatorCPUSeconds), slices.Max(u.MeanMB), slices.Max(u.LargestMB))
+		fmt.Fprintf(out, "            those that led: %s\n", cost(u.LeaderCPUSeconds))
 	}
 	if w := u.Work; w != nil {
 		fmt.Fprintf(out, "Checks      a second: %.0f of certificates in %.2f s, %.0f of signatures in %.2f s; %.1f blocks a ledger\n",

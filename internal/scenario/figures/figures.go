@@ -17,6 +17,10 @@ type Figures struct {
 	// Group covers the deals, one for each id.
 	Group
 	CommittedPerS float64 `json:"committed_per_s"`
+	// Cold covers those that were due in the first 10 s, and Warm the rest.
+	Cold    Group    `json:"cold"`
+	Warm    Group    `json:"warm"`
+	Trouble *Trouble `json:"trouble,omitzero"`
 	// Outcomes counts every call and read that did not simply succeed, by outcome, code and the ledger that caused it.
 	Outcomes map[string]int `json:"outcomes,omitempty"`
 	// Calls has a group for each method, and one for reads.
@@ -44,6 +48,7 @@ type Group struct {
 	P50Ms     *float64 `json:"p50_ms"`
 	P99Ms     *float64 `json:"p99_ms"`
 	SlowestMs float64  `json:"slowest_ms"` // of those that were committed or rejected
+	Timely    int      `json:"timely"`     // those that were, within 5 s
 }
 
 // Second covers the deals that were due in one second, and counts those that were applied in it.
@@ -104,6 +109,7 @@ var methods = []method{
 // sample is one call or read, small enough to keep for every one of a long run.
 type sample struct {
 	atMs, waitMs      float32
+	lastSentMs        float32 // after atMs
 	outcome           outcome
 	method, submitter uint8
 	needs             ledgers
@@ -168,6 +174,7 @@ func newSample(asked *workload.Line, answer *history.Line) sample {
 		endMs = answer.AppliedMs
 	}
 	s := sample{atMs: float32(asked.AtMs), waitMs: float32(endMs - asked.AtMs), outcome: outcomes[answer.Outcome]}
+	s.lastSentMs = float32(max(answer.SentMs, answer.LastSentMs, asked.AtMs) - asked.AtMs)
 	if asked.Read != "" {
 		s.method = readMethod
 		return s
@@ -197,6 +204,8 @@ func (t *Tally) Figures() *Figures {
 	f := &Figures{
 		Group: summarize(deals), CommittedPerS: committedPerSecond(deals), Outcomes: t.outcomes, Calls: map[string]Group{},
 		Phases: t.phases(), Seconds: seconds(deals), Worst: worstOf(deals, 0), Stages: t.stages.bands(), Periods: periods(deals),
+		Cold: summarize(where(deals, period{0, coldMs}.due)), Warm: summarize(where(deals, period{coldMs, math.Inf(1)}.due)),
+		Trouble: t.trouble(deals),
 	}
 	for index, samples := range groupBy(t.samples, func(s sample) int { return int(s.method) }) {
 		f.Calls[methods[index].name] = summarize(samples)
@@ -254,6 +263,7 @@ func summarize(samples []sample) Group {
 		Count: len(samples), Committed: counts[committed], Rejected: counts[rejected], Refused: counts[refused],
 		Unknown: counts[unknown], P50Ms: quantile(0.5), P99Ms: quantile(0.99),
 	}
+	g.Timely, _ = slices.BinarySearch(waits, math.Nextafter32(timelyMs, math.MaxFloat32))
 	if len(waits) > 0 {
 		g.SlowestMs = tenths(float64(waits[len(waits)-1]))
 	}

@@ -56,7 +56,7 @@ func (p period) has(ms float64) bool { return p.fromMs <= ms && ms < p.untilMs }
 func (p period) due(s sample) bool   { return p.has(float64(s.atMs)) }
 
 func (t *Tally) phases() (phases []Phase) {
-	if len(t.faults) == 0 {
+	if len(t.faults) == 0 || t.workload.Trouble != nil {
 		return nil
 	}
 	deals := where(t.samples, sample.deal)

@@ -13,13 +13,13 @@ import (
 )
 
 const (
-	groupHeadings = "count\tcommitted\trejected\trefused\tp50 ms\tp99 ms\tslowest"
+	groupHeadings = "count\tcommitted\trejected\trefused\tp50 ms\tp99 ms\tslowest\twithin 5 s"
 	faultsShown   = 2
 )
 
 func (g Group) cells() string {
-	return fmt.Sprintf("%d\t%d\t%d\t%d\t%s\t%s\t%.0f",
-		g.Count, g.Committed, g.Rejected, g.Refused, Latency(g.P50Ms), Latency(g.P99Ms), g.SlowestMs)
+	return fmt.Sprintf("%d\t%d\t%d\t%d\t%s\t%s\t%.0f\t%s",
+		g.Count, g.Committed, g.Rejected, g.Refused, Latency(g.P50Ms), Latency(g.P99Ms), g.SlowestMs, g.timely())
 }
 
 // Latency shows milliseconds, or a dash for a latency that has no end.
@@ -68,6 +68,9 @@ func (f *Figures) Print(out io.Writer) {
 	}
 	if len(f.Phases) > 0 {
 		f.printPhases(out)
+	}
+	if f.Trouble != nil {
+		f.Trouble.print(out)
 	}
 }
 

@@ -25,6 +25,8 @@ type Line struct {
 	ID     string  `json:"id,omitzero"`
 	AtMs   float64 `json:"at_ms"`
 	SentMs float64 `json:"sent_ms,omitzero"`
+	// LastSentMs is when the SDK last sent a call, if that is known to be later.
+	LastSentMs float64 `json:"last_sent_ms,omitzero"`
 	*Commit
 	SavedMs  float64        `json:"saved_ms,omitzero"`
 	DoneMs   float64        `json:"done_ms,omitzero"`

@@ -8,7 +8,6 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"harbourline.example/calltree/contract"
@@ -19,6 +18,7 @@ import (
 	"harbourline.example/calltree/internal/scenario/inmemory"
 	"harbourline.example/calltree/internal/scenario/workload"
 	"harbourline.example/calltree/internal/testing/agenda"
+	"harbourline.example/calltree/internal/testing/fault"
 	"harbourline.example/calltree/internal/testing/fleet"
 	"harbourline.example/calltree/internal/testing/geography"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -78,7 +78,7 @@ type run struct {
 	err    error
 }
 
-// Run sends a workload's calls, and applies its outages. It leaves out reads and other faults.
+// Run sends a workload's calls, and applies the faults that the fleet has a model of. It leaves out reads.
 func Run(w *workload.Workload, options Options) (*Report, error) {
 	const drainTime = time.Minute
 	r := &run{Options: options, open: map[string]*call{}, waits: map[stream][]wait{}}
@@ -120,7 +120,7 @@ func (r *run) start(w *workload.Workload) error {
 	copies := map[string]*ledger.Ledger{}
 	config := fleet.Config{
 		Rand: rand.New(rand.NewPCG(*cmp.Or(w.Seed, new(uint64)), 0)), Agenda: &r.Agenda, Keys: fleet.Cheap(),
-		Layout: r.Layout, Unit: r.Unit, Client: r, Tally: map[string]int{}, Story: r.Story,
+		Detours: true, Layout: r.Layout, Unit: r.Unit, Client: r, Tally: map[string]int{}, Story: r.Story,
 		Execute: func(name string, _ []byte, block *ledger.Block) *ledger.Result {
 			if r.Now() > r.Idle {
 				r.blocks++
@@ -149,13 +149,28 @@ func (r *run) schedule(w *workload.Workload, line *workload.Line) {
 		c := &call{Line: line, outcome: history.Unknown}
 		r.calls = append(r.calls, c)
 		r.After(at, func() { r.send(c) })
-	case line.Kind == "outage":
-		untilMs := w.EndMs
-		if i := slices.IndexFunc(w.Faults, func(f *workload.Line) bool { return f.Kind == "heal" && f.AtMs > line.AtMs }); i >= 0 {
-			untilMs = w.Faults[i].AtMs
-		}
-		r.After(at, func() { r.fleet.Outage(line.Site, workload.Milliseconds(untilMs-line.AtMs)) })
+	case line.Kind == "", line.Kind == "heal", line.Kind == "recover", line.Kind == "sites" && line.AtMs == 0:
+	default:
+		r.After(at, func() {
+			if !r.fleet.Apply(line.Fault, lasts(w, line)) && w.Trouble != nil {
+				r.err = cmp.Or(r.err, fmt.Errorf("virtual time has no model of the fault %s", line.Kind))
+			}
+		})
 	}
+}
+
+// lasts returns the time until the line that ends a fault, or else until the workload ends.
+func lasts(w *workload.Workload, f *workload.Line) time.Duration {
+	for _, later := range w.Faults {
+		ends := later.Kind == "recover" && later.Ledger == f.Ledger && (later.Validator == "" || later.Validator == f.Validator)
+		if fault.Kinds[f.Kind].Network {
+			ends = later.Kind == "heal"
+		}
+		if ends && later.AtMs > f.AtMs {
+			return workload.Milliseconds(later.AtMs - f.AtMs)
+		}
+	}
+	return workload.Milliseconds(w.EndMs - f.AtMs)
 }
 
 func (r *run) nowMs() float64 { return float64((r.Now() - r.Idle).Microseconds()) / 1000 }

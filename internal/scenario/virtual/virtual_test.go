@@ -54,6 +54,18 @@ func TestLatency(t *testing.T) {
 	}
 }
 
+// With -name sick-flap:london -duration 40s -v, this prints what the benchmark would of that workload.
+func TestNamed(t *testing.T) {
+	if *mixName == "standard" {
+		t.Skip("it needs -name")
+	}
+	report := measure(t, Options{Layout: workload.FourSites(workload.Genesis{})})
+	report.Applied.PrintSummary(t.Output())
+	if report.Applied.Refused > 0 {
+		t.Error("deals were refused")
+	}
+}
+
 func measure(t *testing.T, options Options) *Report {
 	t.Helper()
 	mix, err := workload.Lookup(*mixName)

@@ -218,14 +218,13 @@ func rotateUnseen(g *generator, args []string) {
 // each, since a validator that lost its disk counts as faulty until it has caught up.
 func randomFaults(g *generator) {
 	const network, restMs = "", 20_000
-	between := func(low, high float64) float64 { return low + g.random.Float64()*(high-low) }
 	freeAtMs := map[string]float64{}
-	for ms := between(1000, 2000); ms < g.endMs; ms += between(1000, 5000) {
+	for ms := g.between(1000, 2000); ms < g.endMs; ms += g.between(1000, 5000) {
 		free := slices.DeleteFunc(append(g.ledgers(), network), func(lane string) bool { return freeAtMs[lane] > ms })
 		if len(free) == 0 {
 			continue
 		}
-		lane, untilMs := pick(g, free), ms+between(1000, 8000)
+		lane, untilMs := pick(g, free), ms+g.between(1000, 8000)
 		freeAtMs[lane] = untilMs
 		if lane == network {
 			g.networkEpisode(ms, untilMs)

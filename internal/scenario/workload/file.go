@@ -26,6 +26,7 @@ type opening struct {
 	Genesis *Genesis `json:"genesis,omitzero"`
 	Set     string   `json:"set,omitzero"`
 	Value   *int64   `json:"value,omitzero"`
+	Trouble *Trouble `json:"trouble,omitzero"`
 }
 
 type anyLine struct {
@@ -86,8 +87,9 @@ type checker struct {
 
 func (c *checker) check(line *anyLine) error {
 	switch {
-	case count(line.Genesis != nil, line.Set != "" || line.Value != nil, line.Call != "", line.Read != "", line.Kind != "") != 1:
-		return errors.New(`a line has exactly one of "genesis", "set", "call", "read" and "fault"`)
+	case count(line.Genesis != nil, line.Set != "" || line.Value != nil, line.Trouble != nil,
+		line.Call != "", line.Read != "", line.Kind != "") != 1:
+		return errors.New(`a line has exactly one of "genesis", "set", "trouble", "call", "read" and "fault"`)
 	case (line.Genesis != nil) != (c.ledgers == nil):
 		return errors.New("the first line, and no other, must be the genesis")
 	case line.Genesis != nil:
@@ -97,6 +99,11 @@ func (c *checker) check(line *anyLine) error {
 		c.Genesis, c.ledgers = *line.Genesis, line.Genesis.Ledgers()
 		c.Genesis.Balances = map[string]int64{}
 		return nil
+	case line.Trouble != nil && c.Trouble != nil:
+		return errors.New("a workload has at most one trouble line")
+	case line.Trouble != nil:
+		c.Trouble = line.Trouble
+		return c.Trouble.check()
 	case !line.timed():
 		return c.checkSet(line.Set, line.Value)
 	case math.IsNaN(line.AtMs):

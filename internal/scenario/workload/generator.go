@@ -33,6 +33,7 @@ type generator struct {
 	insurers  zipf
 	payer     func() int       // draws a deal's buyer or payer
 	balances  map[string]int64 // those with another first value
+	trouble   *Trouble
 }
 
 func newGenerator(m Mix) *generator {
@@ -104,6 +105,8 @@ func (g *generator) poissonGaps(perSecond float64) func() float64 {
 }
 
 func (g *generator) chance(probability float64) bool { return g.random.Float64() < probability }
+
+func (g *generator) between(low, high float64) float64 { return low + g.random.Float64()*(high-low) }
 
 func pick[T any](g *generator, choices []T) T { return choices[g.random.IntN(len(choices))] }
 

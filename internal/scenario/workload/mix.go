@@ -101,6 +101,6 @@ func (m Mix) Generate() (*Workload, error) {
 	for _, region := range trial.regions {
 		w.Genesis.Cargoes = max(w.Genesis.Cargoes, region.cargoes)
 	}
-	w.Genesis.Balances = trial.balances
+	w.Genesis.Balances, w.Trouble = trial.balances, trial.trouble
 	return w, nil
 }

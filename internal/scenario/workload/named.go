@@ -35,6 +35,25 @@ var Catalogue = []Named{
 	{"outage:SITE", "the same, with another of the four sites", func(m *Mix, args []string) { loseSite(m, args[0]) }},
 	{"regions", "whole ledgers are in London, Dubai, Singapore and Virginia", func(m *Mix, _ []string) { m.Sites = "regions" }},
 
+	{"calm", "four sites, 10,000 a second, hot keys that move and tariffs that change; the next 17 add a trouble", troubled()},
+	{"flap:SITE", "a site is away and back for 0.2 to 4 s at a time", atSite(flapping)},
+	{"sick", "a machine on each side of the ocean is stopped for 10 ms in every 20", troubled(anywhere(twoSick))},
+	{"sick-loss:SITE", "the same, while another site is lost", atSite(lost, twoSick)},
+	{"sick-flap:SITE", "the same, while another site flaps", atSite(flapping, twoSick)},
+	{"slow-disk", "a European machine has spells in which its syncs take 50 ms longer", troubled(anywhere(ailing(slowDisk)))},
+	{"freezes", "it freezes for 150 to 700 ms every few seconds", troubled(anywhere(ailing(frozen)))},
+	{"ailing", "it has spells of both, and of a quarter of its CPU", troubled(anywhere(ailing(slowDisk, frozen, throttled)))},
+	{"ailing-flap:SITE", "the same, while another site flaps", atSite(flapping, ailing(slowDisk, frozen, throttled))},
+	{"longer-trip", "one round trip within Europe grows by 100 ms", troubled(longerTrip)},
+	{"longer-trips", "all of London's do, or all of Frankfurt's", troubled(longerTrips)},
+	{"lossy-leader", "cash's leader loses a tenth of its packets", troubled(lossyLeader)},
+	{"cut-links", "random links between machines are cut, and each quorum stays connected", troubled(cutMachineLinks)},
+	{"cut-seat-links", "the same, with each link between two seats drawn by itself", troubled(cutSeatLinks)},
+	{"jump", "a quarter of --rate, and for 10 s four members send the rest of it", jump},
+	{"swamp", "half of --rate, then five times it, then half again", swamp(DefaultPatience)},
+	{"swamp-once", "the same, with no retries", swamp(0)},
+	{"half-cores", "the validators lose half of the cores", troubled(halfTheCores)},
+
 	{"slow", "400 ms between ledgers; add --pools 10 to cool the hot pool", scripted(slowLinks)},
 	{"slowest", "a 4 s round trip between ledgers", func(m *Mix, _ []string) {
 		m.Rate, m.Deadline, m.Patience, m.script = 500, time.Minute, time.Minute, delay(2000, "ledgers")

@@ -63,6 +63,8 @@ type Workload struct {
 	EndMs float64
 	// Faults are the lines that are faults.
 	Faults []*Line
+	// Trouble is nil unless the workload names one.
+	Trouble *Trouble
 	// Repeated holds the ids that are on more than one line.
 	Repeated map[string]bool
 }
@@ -81,6 +83,9 @@ func (w *Workload) Write(to io.Writer) error {
 	out.Write(&opening{Genesis: &w.Genesis})
 	for _, key := range slices.Sorted(maps.Keys(w.Genesis.Balances)) {
 		out.Write(&opening{Set: key, Value: new(w.Genesis.Balances[key])})
+	}
+	if w.Trouble != nil {
+		out.Write(&opening{Trouble: w.Trouble})
 	}
 	for line, err := range w.Lines {
 		if err != nil {

@@ -27,12 +27,19 @@ func (n *Network) Apply(ctx context.Context, f fault.Fault) error {
 }
 
 func (n *Network) apply(ctx context.Context, f fault.Fault) error {
-	if f.Kind == "sever" && n.proxy != nil {
+	if (f.Kind == "sever" || f.Kind == "lose") && n.proxy != nil {
 		targets, err := n.targets(ctx, f)
 		for _, v := range targets {
-			n.proxy.Cut(faultproxy.Abroad(f.Ledger, v.place.Seat))
+			if f.Kind == "lose" {
+				n.proxy.Lose(v.place, *f.Percent)
+			} else {
+				n.proxy.Cut(faultproxy.Abroad(f.Ledger, v.place.Seat))
+			}
 		}
 		return err
+	}
+	if f.Kind == "cores" {
+		return n.confine(*f.Percent)
 	}
 	if f.Ledger == "" || fault.Kinds[f.Kind].Network {
 		return n.applyToNetwork(f)
@@ -61,7 +68,9 @@ func (n *Network) apply(ctx context.Context, f fault.Fault) error {
 		case "restart":
 			return n.reinstall(ctx, f.Ledger, []*seated{v}, v.earlier)
 		case "throttle":
-			return v.throttle()
+			return v.throttle(quotaPeriod, quotaPeriod*3/4)
+		case "sicken":
+			return v.throttle(fault.SickPeriod, fault.SickPeriod/2)
 		case "slow-disk":
 			return v.slowDisk(f.Duration())
 		case "wipe":
@@ -92,7 +101,7 @@ func (n *Network) targets(ctx context.Context, f fault.Fault) ([]*seated, error)
 		return nil, fmt.Errorf("%s has no observers", f.Ledger)
 	case f.Validator == fault.Observers:
 		return n.observers(f.Ledger), nil
-	case f.Kind == "recover":
+	case f.Kind == "recover" && f.Validator == "":
 		return append(seats, n.observers(f.Ledger)...), nil
 	case !ok:
 		return seats, nil
@@ -120,6 +129,10 @@ func (n *Network) applyToNetwork(f fault.Fault) error {
 		n.proxy.Delay(f.Duration(), f.Duration())
 	case f.Kind == "cut":
 		n.proxy.Cut(faultproxy.Between(f.Ledger, f.Peer))
+	case f.Kind == "unlink":
+		links, err := f.Links.Parse(n.Ledgers())
+		n.proxy.Cut(faultproxy.Links(links))
+		return err
 	case f.Kind == "split":
 		n.proxy.Cut(faultproxy.Within(f.Ledger, len(n.seats(f.Ledger))/2))
 	case f.Kind == "detach":
@@ -153,6 +166,11 @@ func (n *Network) Undo() error {
 	if n.proxy != nil {
 		n.heal()
 		n.proxy.Delay(0, 0)
+	}
+	if n.confined.Load() {
+		if err := n.confine(100); err != nil {
+			return err
+		}
 	}
 	return each(append(n.seated(), n.allObservers()...), func(v *seated) error {
 		if err := v.skew(0); err != nil {

@@ -94,6 +94,8 @@ type Network struct {
 	lock   *flock.Flock
 	ports  ports.Pool
 	proxy  *faultproxy.Proxy
+	// confined is set while the validators have only some of the cores.
+	confined atomic.Bool
 
 	// chores run in the background until the devnet stops.
 	chores   sync.WaitGroup

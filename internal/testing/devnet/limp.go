@@ -20,20 +20,26 @@ const (
 	slowSyncLine = "sync "
 )
 
-// throttle lasts until the validator is revived, or its process ends.
-func (v *seated) throttle() error {
+// throttle stops a validator for the first part of every period, until it is revived or its process ends. It keeps to the clock,
+// so that validators which were throttled together, as on one machine, stay in step.
+func (v *seated) throttle(period, stopped time.Duration) error {
 	p := v.process.Load()
-	if !p.running() || p.throttled.Swap(true) {
+	if !p.running() {
 		return nil
 	}
+	limp, began := p.limps.Add(1), time.Now()
 	go func() {
-		for p.running() && p.throttled.Load() {
-			p.signal(syscall.SIGSTOP)
-			time.Sleep(quotaPeriod * 3 / 4)
-			if !p.paused.Load() {
-				p.signal(syscall.SIGCONT)
+		for p.running() && p.limps.Load() == limp {
+			if into := time.Since(began) % period; into < stopped {
+				p.signal(syscall.SIGSTOP)
+				time.Sleep(stopped - into)
+				if !p.paused.Load() {
+					p.signal(syscall.SIGCONT)
+				}
 			}
-			time.Sleep(quotaPeriod / 4)
+			if into := time.Since(began) % period; into >= stopped {
+				time.Sleep(period - into)
+			}
 		}
 	}()
 	return nil
@@ -50,7 +56,7 @@ func (v *seated) slowDisk(by time.Duration) error {
 }
 
 func (p *process) endLimp() {
-	p.throttled.Store(false)
+	p.limps.Add(1)
 	if p.slowed.Swap(false) { // A child of the release before ends on a line that it does not know.
 		p.tell(slowSyncLine + "0")
 	}

@@ -21,10 +21,12 @@ const (
 type process struct {
 	command *exec.Cmd
 	// lifeline is its standard input. Child reads clock offsets and outages from it, and stops when it closes.
-	lifeline                  io.Writer
-	log                       string
-	lie                       string
-	paused, throttled, slowed atomic.Bool
+	lifeline       io.Writer
+	log            string
+	lie            string
+	paused, slowed atomic.Bool
+	// limps counts the throttles that have begun or ended. Each lasts until it changes.
+	limps atomic.Int64
 	// dismissed is set once its end is no surprise.
 	dismissed atomic.Bool
 	ended     chan struct{}

@@ -28,6 +28,8 @@ type Fault struct {
 	Peer      string   `json:"peer,omitzero"`
 	Between   string   `json:"between,omitzero"`
 	Site      string   `json:"site,omitzero"`
+	Percent   *float64 `json:"percent,omitzero"`
+	Links     Links    `json:"links,omitzero"`
 	*geography.Layout
 }
 
@@ -95,13 +97,13 @@ var Kinds = map[string]Kind{
 	"pause":    {Effect: "Freeze a validator with SIGSTOP", Needs: oneValidator, WholeLedger: true},
 	"restart":  {Effect: "Stop a validator cleanly, start it, and wait until it is ready", Needs: oneValidator, SeatsOnly: true},
 	"throttle": {Effect: "Let a validator run for only 25 ms in every 100", Needs: oneValidator, WholeLedger: true},
+	"sicken":   {Effect: "Stop a validator for 10 ms in every 20", Needs: oneValidator, WholeLedger: true},
 	"slow-disk": {
 		Effect: "Delay each sync of a Simplex validator's log", Needs: []string{"ledger", "validator", "ms"}, WholeLedger: true,
 	},
 	"wipe":      {Effect: "Kill a validator and delete its data, but not its keys", Needs: oneValidator},
 	"rewind":    {Effect: "Kill a validator and put back the data of its last kill, or of the start", Needs: oneValidator},
 	"lie":       {Effect: "Restart a validator as a liar", Needs: []string{"ledger", "validator", "how"}},
-	"recover":   {Effect: "Restore a ledger's killed, stopped, paused, slowed and lying validators", Needs: []string{"ledger"}},
 	"skew":      {Effect: "Set a validator's clock ahead, or behind", Needs: []string{"ledger", "validator", "ms"}},
 	"rotate":    {Effect: "Give a seat to a new validator, with new keys and an empty disk", Needs: oneValidator, SeatsOnly: true},
 	"upgrade":   {Effect: "Restart a validator on this release", Needs: oneValidator},
@@ -109,6 +111,15 @@ var Kinds = map[string]Kind{
 	"switch":    {Effect: "Have a ledger enact the newest format", Needs: []string{"ledger"}},
 	"grow":      {Effect: "Add a seat to a ledger, for a new validator", Needs: []string{"ledger"}},
 	"shrink":    {Effect: "Remove a validator with its seat, into which the last one moves", Needs: oneValidator},
+	"cores":     {Effect: "Keep the running validators to a share of the cores", Needs: []string{"percent"}},
+	"recover": {
+		Effect: "Restore a ledger's killed, stopped, paused, slowed and lying validators, or one of them",
+		Needs:  []string{"ledger"}, Allows: []string{"validator"},
+	},
+	"lose": {
+		Effect: "Lose a share of the packets between a validator and the others",
+		Needs:  []string{"ledger", "validator", "percent"}, Network: true, SeatsOnly: true,
+	},
 	"isolate": {
 		Effect: "Silently drop a ledger's traffic with the other ledgers",
 		Needs:  []string{"ledger"}, Allows: []string{"direction"}, Network: true,
@@ -117,7 +128,8 @@ var Kinds = map[string]Kind{
 	"split":  {Effect: "Cut the lower half of a ledger's seats off from the rest", Needs: []string{"ledger"}, Network: true},
 	"sever":  {Effect: "Cut one validator off from the other ledgers", Needs: oneValidator, Network: true, SeatsOnly: true},
 	"detach": {Effect: "Cut a ledger's observers off from its seats", Needs: []string{"ledger"}, Network: true},
-	"heal":   {Effect: "End every isolate, cut, split, sever, detach and outage"},
+	"unlink": {Effect: "Cut single links, such as cash/0:cash/3,cash/0:fx/2", Needs: []string{"links"}, Network: true},
+	"heal":   {Effect: "End every isolate, cut, split, sever, detach, unlink, lose and outage"},
 	"delay": {
 		Effect: "Delay the traffic between validators, each way",
 		Needs:  []string{"ms"}, Allows: []string{"between"}, Network: true,
@@ -191,6 +203,12 @@ func (f Fault) Check(ledgers []string) error {
 		return fmt.Errorf("cut needs two ledgers, and has %q twice", f.Ledger)
 	case f.Ms != nil && (!(math.Abs(*f.Ms) <= longestMs) || f.Kind != "skew" && *f.Ms < 0):
 		return fmt.Errorf("%s: ms is out of range: %v", f.Kind, *f.Ms)
+	case f.Percent != nil && !(0 < *f.Percent && *f.Percent <= 100):
+		return fmt.Errorf("%s: percent is %v, and must be over 0 and at most 100", f.Kind, *f.Percent)
+	case f.Links != "":
+		if _, err := f.Links.Parse(ledgers); err != nil {
+			return fmt.Errorf("%s: %w", f.Kind, err)
+		}
 	}
 	return nil
 }
@@ -198,17 +216,22 @@ func (f Fault) Check(ledgers []string) error {
 type field struct{ name, value string }
 
 func (f Fault) fields() []field {
-	ms, layout := "", ""
+	layout := ""
 	if f.Layout != nil {
 		layout = cmp.Or(strings.Join(f.SiteNames(), ","), "none")
 	}
-	if f.Ms != nil {
-		ms = strconv.FormatFloat(*f.Ms, 'f', -1, 64)
-	}
 	return []field{
-		{"ledger", f.Ledger}, {"validator", string(f.Validator)}, {"how", f.How}, {"ms", ms},
+		{"ledger", f.Ledger}, {"validator", string(f.Validator)}, {"how", f.How}, {"ms", numberText(f.Ms)},
 		{"direction", f.Direction}, {"peer", f.Peer}, {"between", f.Between}, {"site", f.Site}, {"layout", layout},
+		{"percent", numberText(f.Percent)}, {"links", string(f.Links)},
 	}
+}
+
+func numberText(number *float64) string {
+	if number == nil {
+		return ""
+	}
+	return strconv.FormatFloat(*number, 'f', -1, 64)
 }
 
 // String gives the fault as the arguments of the command that applies it. Of a layout, it gives only the sites.
@@ -230,7 +253,7 @@ func Parse(kind string, args, ledgers []string) (Fault, error) {
 	f := Fault{Kind: kind}
 	texts := map[string]*string{
 		"ledger": &f.Ledger, "validator": (*string)(&f.Validator), "how": &f.How,
-		"direction": &f.Direction, "peer": &f.Peer, "between": &f.Between, "site": &f.Site,
+		"direction": &f.Direction, "peer": &f.Peer, "between": &f.Between, "site": &f.Site, "links": (*string)(&f.Links),
 	}
 	fields := slices.Concat(Kinds[kind].Needs, Kinds[kind].Allows)
 	if len(args) > len(fields) {
@@ -242,7 +265,9 @@ func Parse(kind string, args, ledgers []string) (Fault, error) {
 		case "layout":
 			f.Layout, err = parseLayout(arg, ledgers)
 		case "ms":
-			f.Ms, err = parseMs(arg)
+			f.Ms, err = parseNumber(arg, "a number of milliseconds")
+		case "percent":
+			f.Percent, err = parseNumber(arg, "a percentage")
 		default:
 			*texts[fields[i]] = arg
 		}
@@ -253,12 +278,12 @@ func Parse(kind string, args, ledgers []string) (Fault, error) {
 	return f, f.Check(ledgers)
 }
 
-func parseMs(text string) (*float64, error) {
-	ms, err := strconv.ParseFloat(text, 64)
+func parseNumber(text, meaning string) (*float64, error) {
+	number, err := strconv.ParseFloat(text, 64)
 	if err != nil {
-		return nil, fmt.Errorf("%q is not a number of milliseconds", text)
+		return nil, fmt.Errorf("%q is not %s", text, meaning)
 	}
-	return &ms, nil
+	return &number, nil
 }
 
 func parseLayout(text string, ledgers []string) (*geography.Layout, error) {

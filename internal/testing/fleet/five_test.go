@@ -33,6 +33,10 @@ type survivors struct {
 
 // newSurvivors may be given other ledgers, which are registered and have no validators running.
 func newSurvivors(t *testing.T, seed uint64, others ...testbed.LedgerConfig) *survivors {
+	return newSurvivorsWith(t, seed, func(*Config) {}, others...)
+}
+
+func newSurvivorsWith(t *testing.T, seed uint64, change func(*Config), others ...testbed.LedgerConfig) *survivors {
 	ledgers := must(testbed.New(testbed.Config{Ledgers: append([]testbed.LedgerConfig{{Name: "cash"}}, others...)}))
 	s := &survivors{t: t, ledger: ledgers[0]}
 	own := s.ledger.Config
@@ -48,6 +52,7 @@ func newSurvivors(t *testing.T, seed uint64, others ...testbed.LedgerConfig) *su
 	if *tellStory {
 		config.Story = os.Stdout
 	}
+	change(&config)
 	s.group = New(config).groups[0]
 	t.Cleanup(s.Close)
 	s.calmAt, s.retention = 24*time.Hour, true

@@ -52,6 +52,8 @@ type Config struct {
 	Fewest map[string]int
 	// Earlier has the validators take any request in any format, as those of earlier releases did.
 	Earlier bool
+	// Detours has validators go round cut links, as real ones do. Without it, a cut is more than a network could bring about.
+	Detours bool
 	// Slowest makes every machine as slow as any can be.
 	Slowest bool
 	// Layout, if it is set, puts the machines at sites. Otherwise the seed draws one delay within ledgers, and one between them.
@@ -66,6 +68,8 @@ type Config struct {
 	// Violate reports a broken rule, and Tally counts the cases that were reached.
 	Violate func(rule Rule, format string, args ...any)
 	Tally   map[string]int
+	// Census, if it is set, counts the messages of each kind, the writes that carry them, the syncs and the checks.
+	Census map[string]int
 	// Story, if it is set, is told of every block, fault, complaint and change of leader.
 	Story io.Writer
 }

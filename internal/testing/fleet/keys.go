@@ -55,6 +55,10 @@ func (g *cheapGathering) Add(seat int, share []byte) *wire.Certificate {
 	return testbed.Certify(g.set, g.good, g.header)
 }
 
+func (g *cheapGathering) Sum(bySeat [][]byte) *wire.Certificate {
+	return testbed.Sum(g.set, g.header, bySeat)
+}
+
 // BLS returns real threshold signatures. The validators share one verifier, so each certificate is checked once.
 func BLS() Keys { return threshold{certify.NewVerifier()} }
 
@@ -91,12 +95,14 @@ func (c costly) Signatures(claims []identity.Claim) []bool {
 
 func (c costly) Certificates(claims []certify.Claim) []bool {
 	if len(claims) > 0 {
+		c.threads.count("checks of certificates")
 		c.threads.work(checkUnits)
 	}
 	return c.Keys.Certificates(claims)
 }
 
 func (c costly) Gather(set *wire.ValidatorSet, header []byte) blockpath.Gathering {
+	c.threads.count("joins")
 	c.threads.work(checkUnits)
 	return c.Keys.Gather(set, header)
 }

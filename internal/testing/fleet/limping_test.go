@@ -50,6 +50,21 @@ func TestALimpingLeaderGoesSaysWhyAndStaysAway(t *testing.T) {
 	}
 }
 
+func TestALeaderOnALossyLinkHandsOverUntilThatIsMended(t *testing.T) {
+	s := newLightLoad(t)
+	leader, follower := s.seated()[0], s.seated()[4]
+	leader.lossPercent = 10
+	s.await("another seat leads", 4*time.Second, func() bool { return follower.replica.leader != 0 })
+	s.run(time.Second)
+	changes := s.Tally["changes of leader"]
+	s.run(20 * time.Second)
+	if s.Tally["changes of leader"] != changes || !strings.Contains(leader.limp(), "its links lose") || follower.limp() != "" {
+		t.Errorf("it says %q, and a follower %q\n%s", leader.limp(), follower.limp(), s.Fleet)
+	}
+	leader.lossPercent = 0
+	s.await("it leads again", time.Minute, func() bool { return follower.replica.leader == 0 })
+}
+
 func TestALeaderStaysIfMostSeatsAreNoBetter(t *testing.T) {
 	for cause, afflict := range ailments {
 		t.Run(cause, func(t *testing.T) {
@@ -62,5 +77,24 @@ func TestALeaderStaysIfMostSeatsAreNoBetter(t *testing.T) {
 				t.Errorf("it has gone: %q\n%s", s.seated()[0].limp(), s.Fleet)
 			}
 		})
+	}
+}
+
+// Every quorum needs the seat, so its blocks come in bursts, and most of its spells see no sync end.
+func TestASeatWhoseSyncsTakeSecondsDoesNotGetTheLeadBack(t *testing.T) {
+	s := newSurvivors(t, 1)
+	s.makeQuick()
+	seats := s.seated()
+	for _, m := range seats[5:] {
+		m.retired = true
+		m.kill(true)
+	}
+	seats[0].slowSync = time.Second
+	s.every(700*time.Millisecond, func() { s.submit() })
+	s.run(time.Minute)
+	changes := s.Tally["changes of leader"]
+	s.run(3 * time.Minute)
+	if s.Tally["changes of leader"] != changes || seats[1].replica.leader == 0 {
+		t.Errorf("the slow seat says %q, after %d more changes\n%s", seats[0].limp(), s.Tally["changes of leader"]-changes, s.Fleet)
 	}
 }

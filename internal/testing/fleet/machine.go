@@ -12,6 +12,7 @@ import (
 // machine is where one validator runs.
 type machine struct {
 	*group
+	trouble
 	index  int
 	member *wire.Validator
 	key    mesh.Key

@@ -94,7 +94,7 @@ func (m *machine) disconnect(peer *machine, noticed bool) {
 }
 
 func (m *machine) lost(peer *machine) {
-	if r := m.replica; r != nil {
+	if r := m.replica; r != nil && m.detours().routeTo(peer.key) == nil {
 		r.threads.AfterFunc(m.near, func() { r.driver.Lost(peer.key) })
 	}
 }
@@ -110,6 +110,9 @@ func (m *machine) linkTo(key mesh.Key) *link {
 
 // RoundTrip is what pings would show.
 func (m *machine) RoundTrip(key mesh.Key) time.Duration {
+	if route := m.detours().routeTo(key); route != nil {
+		return route.Trip
+	}
 	switch l := m.linkTo(key); {
 	case l == nil:
 		return 0
@@ -123,14 +126,16 @@ func (m *machine) RoundTrip(key mesh.Key) time.Duration {
 // orderNetwork is a machine's links as its engine sees them.
 type orderNetwork struct{ *replica }
 
-func (n orderNetwork) Send(to order.NodeKey, message []byte) {
+func (n orderNetwork) Send(to order.NodeKey, message []byte) { n.SendWithin(to, message, 0) }
+
+func (n orderNetwork) SendWithin(to order.NodeKey, message []byte, within time.Duration) {
 	n.noteUsed(len(message))
-	n.send(mesh.Message{To: to, Channel: mesh.Order, Bytes: message})
+	n.send(mesh.Message{To: to, Channel: mesh.Order, Bytes: message, Within: within})
 }
 
 func (m *machine) send(message mesh.Message) {
 	l := m.linkTo(message.To)
-	if l == nil || m.sharesLost && message.Channel == mesh.Shares {
+	if m.sharesLost && message.Channel == mesh.Shares || m.detours().send(message) || l == nil {
 		return
 	}
 	if m.honest() {
@@ -142,6 +147,7 @@ func (m *machine) send(message mesh.Message) {
 		}
 	}
 	l.noteSent(message)
+	m.countMessage(message)
 	l.waiting = append(l.waiting, message)
 	if message.Within == 0 {
 		l.flush()
@@ -165,11 +171,17 @@ func (l *link) propagate(messages []mesh.Message) {
 		return
 	}
 	from, to := l.from, l.to
+	from.count("writes")
 	delay := from.delayTo(to)
 	jitter := delay / 8
 	if from.Unit > 0 {
 		jitter = 0
 	}
+	bytes := 0
+	for _, message := range messages {
+		bytes += len(message.Bytes)
+	}
+	delay += from.resending(to, bytes)
 	l.lastAt = max(l.lastAt, from.Now()+delay+from.upTo(jitter)+to.takes(1))
 	from.After(l.lastAt-from.Now(), func() {
 		l.broken = l.broken || from.cuts[to] > 0
@@ -191,11 +203,17 @@ func (l *link) read() {
 	for ; len(l.unread) > 0 && l.open(); l.unread = l.unread[1:] {
 		if message := l.unread[0]; len(message.Bytes) > message.Channel.Limit() {
 			to.disconnect(from, true)
-		} else if to.replica != nil {
-			from.Tally["messages"]++
-			from.note(message.Bytes)
-			to.liar.overhear(message)
-			to.replica.driver.Receive(from.peer(), message.Channel, message.Bytes)
+		} else if !to.detours().receive(from, message) {
+			to.handle(from, message)
 		}
+	}
+}
+
+func (m *machine) handle(from *machine, message mesh.Message) {
+	if m.replica != nil {
+		m.Tally["messages"]++
+		m.note(message.Bytes)
+		m.liar.overhear(message)
+		m.replica.driver.Receive(from.peer(), message.Channel, message.Bytes)
 	}
 }

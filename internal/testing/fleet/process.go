@@ -22,6 +22,8 @@ const (
 type process struct {
 	threads   *scheduler
 	directory mesh.Directory
+	// detours is nil unless the fleet has them.
+	detours *detours
 	// seatedIn is the last set in which it knows that it had a seat, or nil.
 	seatedIn *wire.ValidatorSet
 	// cautiousUntil is the driver's.
@@ -38,6 +40,7 @@ func (m *machine) boot() {
 		directory: mesh.NewDirectory(mesh.Roster{Validators: m.sets[0]}),
 	}
 	m.noteSeat(m.sets[0])
+	m.startDetours()
 	m.process.threads.Go(m.replicate)
 	m.process.threads.Go(m.awaitRetirement)
 }

@@ -95,7 +95,7 @@ func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) 
 			Consortium: testbed.Consortium, Self: m.key, Keys: m.keys, Verifier: keys, Gather: keys.Gather,
 			Archived: r.archived, Validators: m.process.directory.Validators, RoundTrip: m.RoundTrip, Clock: m.clock,
 			LeastGap: m.leastGap, Log: log, Starts: r.ledger.Starts,
-			Speaks: func([]byte) uint32 { return limits.Format }, TakesAll: m.Earlier,
+			Speaks: func([]byte) uint32 { return limits.Format }, TakesAll: m.Earlier, Link: m.linkQuality,
 		},
 		CautiousUntil: m.process.cautiousUntil, Overhear: r.overhear,
 		NewEngine: r.newEngine, Order: order.Config{Network: orderNetwork{r}, Log: log},
@@ -115,6 +115,7 @@ func (r *replica) sync() {
 		r.beforeSync = nil
 		fault()
 	}
+	r.count("syncs")
 	r.threads.sleep(r.takes(syncUnits) + r.slowSync)
 }
 

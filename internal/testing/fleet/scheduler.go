@@ -72,6 +72,8 @@ func (s *scheduler) later(delay time.Duration, do func()) { s.After(delay, func(
 func (s *scheduler) awake(do func()) {
 	if s.pauses > 0 {
 		s.stalled = append(s.stalled, func() { s.awake(do) })
+	} else if stopped := s.stoppedFor(); stopped > 0 {
+		s.later(stopped, do)
 	} else if !s.killed {
 		do()
 	}

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests that show the README's known issues, which are expected to fail.
+// Package knownbug marks the tests that show the bugs in docs/known-issues.md, which are expected to fail.
 package knownbug
 
 import "strings"
@@ -16,7 +16,7 @@ func Expect(t T, verdict error, reason string) {
 	t.Helper()
 	switch {
 	case verdict == nil:
-		t.Errorf("the known issue %q no longer shows: make this an ordinary test, and take the issue out of the README", reason)
+		t.Errorf("the known issue %q no longer shows: make this an ordinary test, and take it out of the known issues", reason)
 	case !strings.Contains(verdict.Error(), reason):
 		t.Errorf("expected the known issue %q, but got: %v", reason, verdict)
 	default:

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -38,12 +37,15 @@ type call struct {
 	// ranAgain has the number of a signed attempt for each time that its root has run it again.
 	ranAgain []int
 
-	// priority is the root's time at the first attempt, and renewedMs at the last refusal after a wait for funds.
+	// priority is the root's time at the first attempt, and renewedMs at the last refusal after a wait for funds,
+	// or at the last retry after a refusal in a crowd.
 	priority       int64
 	renewedMs      int64
 	final, applied bool
-	// decidedMs is the real time of the latest decision, and renewedAtMs that of the refusal at renewedMs.
+	// decidedMs is the real time of the latest decision, and renewedAtMs that of renewedMs.
 	decidedMs, renewedAtMs int64
+	// crowded says that the last attempt was refused for an overload or a wrong guess, and that no other has started.
+	crowded bool
 }
 
 func (w *world) scheduleCalls() {
@@ -200,7 +202,7 @@ func (w *world) attemptOf(s *script, startedMs int64) *attempt {
 		call: c, begunMs: w.nowMs, startedMs: startedMs, deadlineMs: deadlineMs,
 		segments: map[string]*segment{}, commitsBefore: len(w.committed),
 	}
-	c.priority = cmp.Or(c.priority, startedMs)
+	w.noteAge(c, startedMs)
 	c.attempts, w.running = append(c.attempts, a), append(w.running, a)
 	return a
 }

@@ -40,10 +40,19 @@ func (w *world) mayBeTooOld(c *call) bool {
 	return c.datedMs != 0 && w.nowMs+w.aheadMs >= c.datedMs+limits.IDGraceMs
 }
 
+// noteAge is told when an attempt started, once or more.
+func (w *world) noteAge(c *call, startedMs int64) {
+	if c.crowded && rule.CrowdsRetryLast.In(c.root.before.Format) {
+		c.renewedMs, c.renewedAtMs = startedMs, w.nowMs
+	}
+	c.priority, c.crowded = cmp.Or(c.priority, startedMs), false
+}
+
 func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	code := outcome.Fault.GetCode()
-	c.priority = cmp.Or(c.priority, outcome.StartedMs)
+	w.noteAge(c, outcome.StartedMs)
 	cause := reason.Cause(outcome.Fault.GetCause())
+	c.crowded = code == contract.Overloaded || cause == reason.Guessed
 	if cause == reason.FundsDepend || cause == reason.OrderDepends && rule.UncertainTurnsEnd.In(c.root.before.Format) {
 		c.renewedMs, c.renewedAtMs = outcome.DecidedMs, w.nowMs
 	}

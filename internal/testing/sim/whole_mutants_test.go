@@ -38,7 +38,7 @@ var rarePathMutants = []mutant{
 		"verdicts[i] && bytes.Equal(theirs, r.header)", "verdicts[i] && (true || bytes.Equal(theirs, r.header))"),
 	breaking(fleet.Running, "a forged certificate shows divergence", "certify.go", "verdicts[i] && err == nil", "err == nil"),
 	breaking(fleet.Running, "two seats show divergence", "round.go", "len(seats) >= r.set.Quorum()", "len(seats) >= r.set.Faulty()"),
-	breaking(fleet.InStep, "a question gets no shares", "certify.go", "if notice.GetWanted() > 0 {", "if false {"),
+	breaking(fleet.InStep, "a question gets no shares", "answer.go", "if notice.GetWanted() > 0 {", "if false {"),
 
 	breaking(fleet.Genuine, "readings are not checked", "propose.go", "return h.verified })", "return true })"),
 	breaking(fleet.TrueTime, "old readings are proposed", "clock.go", "freshFor = 36 * time.Millisecond", "freshFor = time.Hour"),
@@ -67,7 +67,7 @@ var rarePathMutants = []mutant{
 	breaking(fleet.Genuine, "a forgery is blamed on every carrier", "check.go",
 		"slices.Contains(s.forgers, a.from.Key)", "len(s.forgers) > 0"),
 	breaking(fleet.Genuine, "a handover is not checked", "check.go",
-		"certify.FollowIn(s.format, c.Verifier, c.Consortium, found.validators, []*wire.Certificate{handover})",
+		"certify.FollowIn(s.view.Format, c.Verifier, c.Consortium, found.validators, []*wire.Certificate{handover})",
 		"header.GetNext(), error(nil)"),
 	breaking(fleet.Carried, "an overdue batch is not offered", "machine.go", "m.carrier.watchStream(p)", "_ = p"),
 	breaking(fleet.Carried, "one seat's word shows that a batch has arrived", "outbox.go",
@@ -80,8 +80,8 @@ var rarePathMutants = []mutant{
 	breaking(fleet.Running, "a rollback is believed unchecked", "rollback.go",
 		"if err != nil {\n\t\t\tif from.Key", "if false {\n\t\t\tif from.Key"),
 
-	breaking(fleet.Tenure, "anyone may resign for the leader", "certify.go",
-		"notice.GetResigns() && c.isLeader(from.Key)", "notice.GetResigns()"),
+	breaking(fleet.Tenure, "anyone may resign for the leader", "judge.go",
+		"notice.GetResigns() && j.isLeader(from.Key)", "notice.GetResigns()"),
 	breaking(fleet.Tenure, "an unchecked certificate shows that a validator lags", "certify.go",
 		"len(r.words) >= c.view.Validators.Quorum() {",
 		"(len(r.words) >= c.view.Validators.Quorum() || share.GetCertificate() != nil) {"),
@@ -92,8 +92,7 @@ var rarePathMutants = []mutant{
 	breaking(fleet.Tenure, "a leader proposes all the old calls that it is sent", "machine.go", "m.sifter.sift()", ""),
 	breaking(fleet.Ousted, "a leader may fill blocks with old inputs", "judge.go", "j.complain(replaying)", ""),
 	breaking(fleet.Ousted, "a dawdler stays", "judge.go", "j.charge(slow, dawdling)", ""),
-	breaking(fleet.Ousted, "a leader may withhold certificates", "certify.go",
-		"c.judge.charge(c.patience(), withholding)", ""),
+	breaking(fleet.Ousted, "a leader may withhold certificates", "judge.go", "j.charge(j.patience(), withholding)", ""),
 }
 
 var rareEngineMutants = []mutant{
@@ -110,7 +109,7 @@ var rareDriverMutants = []mutant{
 	breaking(fleet.OneHeader, "a certificate that vouches for a block is not checked", "decode.go",
 		"Certificates(voucher.Claims)[0]", "Certificates(voucher.Claims)[0] || true"),
 	breaking(fleet.OneHeader, "checks that were put off are never made", "decode.go", "&& begun.late {", "&& false {"),
-	breaking(fleet.Seated, "a handover is sealed behind the next block", "execute.go",
+	breaking(fleet.Seated, "a handover is sealed behind the next block", "seal.go",
 		" || done.Header.GetNext() != nil", ""),
 }
 
@@ -119,7 +118,7 @@ var scriptedPathMutants = []mutant{
 	{"a slow leader does not resign", "TestASlowLeaderResigns", "judge.go", "j.resign()", ""},
 	{"one seat's word shows that a certificate is gone", "TestThreeMustSay", "certify.go", "gone() > oldest.set.Faulty()",
 		"gone() > 0"},
-	{"every question is answered", "TestLiarGetsFewAnswers", "certify.go", "2 * budget.Lookup", "0 * budget.Lookup"},
+	{"every question is answered", "TestLiarGetsFewAnswers", "answer.go", "2 * budget.Lookup", "0 * budget.Lookup"},
 	{"a handover is shared too early", "TestLiarsWhoKeep", "certify.go", "r.height > c.height+1 {", "false {"},
 	{"a handover's certificate is not taken from the log", "TestLiarsWhoKeep", "certify.go", "len(handovers) > 0 {", "false {"},
 	{"an abandoned share is a seat's last word", "TestAHeightIsCertifiedAfter", "round.go", "|| w.anticipated &&", "|| false &&"},

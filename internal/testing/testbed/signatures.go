@@ -52,6 +52,24 @@ func Certify(set *wire.ValidatorSet, signers uint32, header []byte) *wire.Certif
 	return &wire.Certificate{Header: header, Signers: signers, Signature: signature[:]}
 }
 
+// Sum stands in for adding up the first quorum of some shares. A false share makes the certificate false.
+func Sum(set *wire.ValidatorSet, header []byte, bySeat [][]byte) *wire.Certificate {
+	digest, signers, sound := certify.HeaderDigest(header), uint32(0), true
+	for seat, validator := range set.Validators {
+		if bySeat[seat] != nil && !set.IsQuorum(signers) {
+			signers, sound = signers|1<<seat, sound && bytes.Equal(bySeat[seat], Key(validator.NodeKey).sign(digest[:]))
+		}
+	}
+	if !set.IsQuorum(signers) {
+		return nil
+	}
+	sum := Certify(set, signers, header)
+	if !sound {
+		sum.Signature[0]++
+	}
+	return sum
+}
+
 // Verifier accepts what Key and Certify make.
 type Verifier struct{}
 

@@ -21,6 +21,8 @@ func TestParticipantsAreAwaitedWhateverLeavesFollowTheirNames(t *testing.T) {
 		{Leaf: &wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: &wire.StreamHead{}}}},
 	}}
 	ws, sn := newWatchers(), &session{acknowledgements: true}
-	require.Equal(t, []int{0, 1}, ws.await(sn, result, []int{0}))
-	require.Equal(t, []awaitedBatch{{sn, 5}}, ws.awaited["title"])
+	require.Equal(t, 1, namesAt(result))
+	commit := ws.await(sn, result, 0, 1)
+	require.Equal(t, &awaitedCommit{sn, 1}, commit)
+	require.Equal(t, []awaitedBatch{{commit, 5}}, ws.awaited["title"])
 }

@@ -21,6 +21,7 @@ import (
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/keyindex"
 	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/internal/validator/throttle"
 	"harbourline.example/calltree/wire"
 )
 
@@ -55,6 +56,10 @@ type Config struct {
 	// NextBlock, if set, says when this validator will next close a block, and the time between its blocks. The gap is
 	// zero unless it leads. It is asked for every update, and must be cheap.
 	NextBlock func() (at time.Time, gap time.Duration)
+	// Allowance, if set, says how many undecided calls a submitter may have, or zero if that is not known. It must be cheap.
+	Allowance func(submitter string) int
+	// Report, if set, is told of the calls that clients keep back.
+	Report func([]throttle.Backlog)
 	// Keys, if set, finds the versions of a record quickly.
 	Keys *keyindex.Index
 	// Fate says what became of a tree on this ledger.

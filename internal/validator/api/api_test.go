@@ -182,6 +182,15 @@ func TestWhatIsDeclinedNeverReachesTheLedger(t *testing.T) {
 	}
 }
 
+func TestADenialOfAKeyNamesTheBlockThatItRestsOn(t *testing.T) {
+	server, b := newServer()
+	b.view.Height = 7
+	items := []*wire.Item{item(request.SignCall(call("d", "alice"), 1, bob))}
+	if declines := must(submit(t.Context(), server, &wire.SubmitRequest{Items: items})).Declines; declines[0].Height != 7 {
+		t.Errorf("got %v", declines)
+	}
+}
+
 func TestAValidatorThatCannotServeSaysSo(t *testing.T) {
 	server, b := newServer()
 	req := &wire.SubmitRequest{Items: []*wire.Item{item(request.SignCall(call("d", "alice"), 1, alice))}}
@@ -229,10 +238,13 @@ func TestAPermitIsGoodForOneMethodOnOneLedgerForAWhile(t *testing.T) {
 	}
 }
 
+// mostRequests is quicker to fill than the real limit.
+const mostRequests = 1024
+
 func serve(t *testing.T, server *api.Server) net.Addr {
 	t.Helper()
 	listener, served := must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
-	go func() { served <- api.Serve(t.Context(), listener, committee.Keys[0].Node, server) }()
+	go func() { served <- api.ServeUpTo(t.Context(), listener, committee.Keys[0].Node, mostRequests, server) }()
 	t.Cleanup(func() {
 		if err := <-served; err != nil {
 			t.Error(err)

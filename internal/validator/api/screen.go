@@ -13,7 +13,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/delegation"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
-	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
@@ -61,12 +60,17 @@ func (s *Server) admit(sn *session, asked *wire.SubmitRequest) error {
 		}
 		e, err := s.screen(view, now, item)
 		if err != nil {
-			declines = append(declines, decline(item.GetTag(), err))
+			declined := decline(item.GetTag(), err)
+			if declined.Code == request.Unauthorized && item.GetDecree() == nil {
+				declined.Height = view.Height
+			}
+			declines = append(declines, declined)
 			continue
 		}
-		e.tag = item.Tag
+		e.tag, e.request.Heeds = item.Tag, sn.heeds.Load()
 		entrants = append(entrants, e)
 	}
+	entrants, excess := s.setExcessAside(sn, entrants)
 	entrants, forged := identity.Sift(s.config.Verifier.Signatures, entrants, func(e *entrant) []identity.Claim { return e.claims })
 	for _, e := range forged {
 		declines = append(declines, decline(e.tag, unauthorized("a signature does not match what was signed")))
@@ -75,7 +79,7 @@ func (s *Server) admit(sn *session, asked *wire.SubmitRequest) error {
 		sn.trusted.Store(true)
 		sn.visitor.vouch(entrants[0].claims[0].Signature.PublicKey)
 	}
-	if busy := s.watchers.watch(sn, entrants, s.config.Backend.Submit); len(busy) > 0 {
+	if busy := append(s.watchers.watch(sn, entrants, s.config.Backend.Submit), excess...); len(busy) > 0 {
 		why, tryAnother := s.whyBusy()
 		for _, e := range busy {
 			declined := &wire.Decline{
@@ -94,8 +98,14 @@ func (s *Server) admit(sn *session, asked *wire.SubmitRequest) error {
 
 // checkOpen says what the operators have yet to do before the ledger takes an item.
 func (s *Server) checkOpen(view *ledger.View, item *wire.Item) error {
-	if err := released.CheckRuns(view.Format, s.config.Ledger); err != nil && item.GetCall() != nil {
-		return err
+	if view.HoldsCallsBack() && item.GetCall() != nil {
+		var id string
+		if call, err := view.Parsers().Call(s.config.Consortium, item.GetCall()); err == nil {
+			id = call.Id
+		}
+		if err := view.CheckRuns(id); err != nil {
+			return err
+		}
 	}
 	if view.Cut.GetClosed() && item.GetDecree() == nil && !s.takenWhileClosed(view, item.GetQuery()) {
 		return errors.New(reason.Text(&wire.Fault{Cause: string(reason.Closed), Details: []string{s.config.Ledger}}))

@@ -36,6 +36,13 @@ func Serve(
 	ctx context.Context, listener net.Listener, nodeKey crypto.Signer,
 	service wireconnect.ValidatorServiceHandler, interceptors ...connect.Interceptor,
 ) error {
+	return serveUpTo(ctx, listener, nodeKey, limits.APIRequests, service, interceptors...)
+}
+
+func serveUpTo(
+	ctx context.Context, listener net.Listener, nodeKey crypto.Signer, mostRequests int,
+	service wireconnect.ValidatorServiceHandler, interceptors ...connect.Interceptor,
+) error {
 	certificate, err := pin.Certificate(nodeKey)
 	if err != nil {
 		return err
@@ -59,7 +66,7 @@ func Serve(
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	newGate(amounts{
-		connections: places, requests: limits.APIRequests, unreadBytes: limits.APIUnreadBytes,
+		connections: places, requests: mostRequests, unreadBytes: limits.APIUnreadBytes,
 	}).install(server)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	listener = lobby.Listen(listener, lobby.Room{Places: limits.StrangerConnections, Bytes: limits.StrangerBytes})

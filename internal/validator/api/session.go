@@ -25,6 +25,8 @@ const (
 	declineOverhead = 64
 	// strangerLife is how long a session lasts without a request that a member has signed.
 	strangerLife = 10 * time.Second
+	// beatsPerSecond is shared among the sessions, so a crowd of them has slower heartbeats.
+	beatsPerSecond = 4000
 )
 
 var errEnded = errors.New("the session has ended")
@@ -37,6 +39,8 @@ type session struct {
 	// drained is set once the client has closed its side, and all that it sent has been admitted.
 	drained      atomic.Bool
 	untilApplied bool
+	// heeds is set if the client keeps to its allowances.
+	heeds atomic.Bool
 	// taken is the last request that was admitted, until the client has been told of it.
 	taken atomic.Pointer[taken]
 
@@ -44,10 +48,14 @@ type session struct {
 	epoch                         uint64
 	sharedPaths, acknowledgements bool
 	watches                       map[*watch]struct{}
+	parts                         map[string]*part
 	unread                        []unread
 	// charged is how many unread bytes the gate knows of, and queued how many there are.
 	charged, queued int
 	err             error
+	// beat is how long the client has been told that it may hear nothing. It grows only if the client takes slowBeats.
+	beat      time.Duration
+	slowBeats bool
 }
 
 type taken struct {
@@ -59,6 +67,8 @@ type unread struct {
 	*wire.Update
 	size int
 }
+
+func (sn *session) owes() bool { return len(sn.watches) > 0 || len(sn.unread) > 0 }
 
 // charge tells the gate what the session has unread.
 func (sn *session) charge() {
@@ -199,6 +209,7 @@ func (s *Server) read(sn *session, stream *stream) error {
 		if err := s.admit(sn, batch); err != nil {
 			return err
 		}
+		s.report(sn, batch.Backlogs)
 		if n := len(batch.Items); n > 0 {
 			sn.taken.Store(&taken{batch.Items[n-1].GetTag(), time.Now()})
 		}
@@ -206,7 +217,8 @@ func (s *Server) read(sn *session, stream *stream) error {
 }
 
 func (s *Server) write(ctx context.Context, sn *session, stream *stream) error {
-	heartbeat := time.NewTimer(limits.Heartbeat)
+	gap := limits.Heartbeat
+	heartbeat := time.NewTimer(gap)
 	defer heartbeat.Stop()
 	for beat, beating := false, false; ; {
 		drained := sn.drained.Load()
@@ -215,7 +227,9 @@ func (s *Server) write(ctx context.Context, sn *session, stream *stream) error {
 			return err
 		}
 		if update != nil || beat && owed {
-			if err := s.send(sn, stream, cmp.Or(update, new(wire.Update))); err != nil {
+			update = cmp.Or(update, new(wire.Update))
+			gap = s.watchers.tellBeat(sn, update)
+			if err := s.send(sn, stream, update); err != nil {
 				return err
 			}
 			beat, beating = false, false
@@ -225,7 +239,7 @@ func (s *Server) write(ctx context.Context, sn *session, stream *stream) error {
 		if !owed {
 			heartbeat.Stop()
 		} else if !beating {
-			heartbeat.Reset(limits.Heartbeat)
+			heartbeat.Reset(gap)
 		}
 		beating = owed
 		select {
@@ -236,6 +250,18 @@ func (s *Server) write(ctx context.Context, sn *session, stream *stream) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// tellBeat returns how long a session may be quiet after an update, and says so in it.
+func (ws *watchers) tellBeat(sn *session, update *wire.Update) time.Duration {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	sn.beat = limits.Heartbeat
+	if beat := time.Duration(len(ws.sessions)) * time.Second / beatsPerSecond; sn.slowBeats && beat > limits.Heartbeat {
+		sn.beat = min(beat, limits.SlowHeartbeat)
+		update.HeartbeatMs = uint32(sn.beat.Milliseconds())
+	}
+	return sn.beat
 }
 
 // send stops a validator that has fallen behind from keeping a client with heartbeats alone.
@@ -250,6 +276,7 @@ func (s *Server) send(sn *session, stream *stream, update *wire.Update) error {
 		at, gap := s.config.NextBlock()
 		sn.tellTimes(update, at, gap)
 	}
+	s.tellAllowances(sn, update)
 	return stream.Send(update)
 }
 

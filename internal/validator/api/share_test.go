@@ -83,7 +83,7 @@ func TestAMemberThatFillsTheAPILocksNobodyOut(t *testing.T) {
 	}
 	const share = limits.APIStreams / 2
 	hers := item(request.SignCall(call("d", "alice"), 1, alice))
-	for range limits.APIRequests / share {
+	for range mostRequests / share {
 		c := wireconnect.NewValidatorServiceClient(pinned(t, 0), url)
 		for range share {
 			if err := open(c, hers); err != nil {

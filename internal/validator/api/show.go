@@ -1,12 +1,14 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
 
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
@@ -32,14 +34,13 @@ func (s *Server) Show(ctx context.Context, req *connect.Request[wire.ShowRequest
 		return connect.NewResponse(reply), nil
 	}
 	for ; len(shown) > 0 && s.config.Show != nil && reply.Contradiction == ""; shown = shown[1:] {
+		lacks := false
 		err := from.inTurn(ctx, s.showing, func() (err error) {
 			reply.Contradiction, err = s.config.Show(shown)
 			if errors.Is(err, ErrForged) {
 				from.hangUp()
 			}
-			if err == nil && req.Msg.AsksIfCompared && s.config.Lacks != nil && s.config.Lacks(shown[0]) {
-				reply.Uncompared = true
-			}
+			lacks = err == nil && req.Msg.AsksIfCompared && s.config.Lacks != nil && s.config.Lacks(shown[0])
 			return err
 		})
 		if errors.Is(err, ErrForged) {
@@ -47,8 +48,25 @@ func (s *Server) Show(ctx context.Context, req *connect.Request[wire.ShowRequest
 		} else if err != nil {
 			return nil, unavailable(err)
 		}
+		reply.Uncompared = reply.Uncompared || lacks && !s.hasStored(ctx, shown[0])
 	}
 	return connect.NewResponse(reply), nil
+}
+
+// hasStored reports whether a block is among those that have moved to storage. It waits in the archive's line, since every
+// client's session would otherwise wait behind a slow storage.
+func (s *Server) hasStored(ctx context.Context, shown *wire.Certificate) bool {
+	header, err := anchor.Decode(shown.GetHeader())
+	past := s.config.Backend.Archive()
+	if err != nil || past == nil {
+		return false
+	}
+	var own []byte
+	err = s.turnsFrom(past, header.Height).take(ctx, nil, func() (err error) {
+		own, err = past.Header(header.Height)
+		return err
+	})
+	return err == nil && bytes.Equal(own, shown.Header)
 }
 
 // inTurn lets one of a connection's requests at a time wait for a place.

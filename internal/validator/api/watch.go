@@ -58,6 +58,8 @@ type watch struct {
 	dryRun bool
 	// cut is the one that the call names.
 	cut []byte
+	// commit is set in the wait for a commit to be applied, if its participants are awaited too.
+	commit *awaitedCommit
 }
 
 // answeredBy takes the outcome in a leaf about the watch's subject, or nil for any other leaf.
@@ -77,6 +79,7 @@ type watchers struct {
 	mu        sync.Mutex
 	bySubject map[subject][]*watch
 	byMember  map[string]int
+	stakes    map[string]*stake
 	sessions  map[*session]struct{}
 	height    uint64
 	// awaited has the waits for each participant's acknowledgements, oldest first.
@@ -89,6 +92,7 @@ func newWatchers() *watchers {
 	return &watchers{
 		bySubject: map[subject][]*watch{},
 		byMember:  map[string]int{},
+		stakes:    map[string]*stake{},
 		sessions:  map[*session]struct{}{},
 		awaited:   map[string][]awaitedBatch{},
 		published: make(chan struct{}),
@@ -114,7 +118,7 @@ func (ws *watchers) watch(sn *session, entrants []*entrant, submit func([]pool.R
 	if len(offered) == 0 {
 		return busy
 	}
-	idle := len(sn.watches) == 0
+	idle := !sn.owes()
 	for i, taken := range submit(requests) {
 		if w := offered[i].watch; taken {
 			w.session, w.member, w.tag = sn, requests[i].Submitter, offered[i].tag
@@ -136,11 +140,13 @@ func (ws *watchers) add(w *watch) {
 	for _, same := range ws.bySubject[w.subject] {
 		if same.session == w.session {
 			same.attempt, same.expiresMs, same.nonce, same.cut, same.tag = w.attempt, w.expiresMs, w.nonce, w.cut, w.tag
+			same.commit = w.commit
 			return
 		}
 	}
 	ws.bySubject[w.subject] = append(ws.bySubject[w.subject], w)
 	ws.byMember[w.member]++
+	ws.count(w, 1)
 	w.session.watches[w] = struct{}{}
 }
 
@@ -152,6 +158,7 @@ func (ws *watchers) sift(about subject, done func(*watch) bool) {
 			return false
 		}
 		ws.byMember[w.member]--
+		ws.count(w, -1)
 		delete(w.session.watches, w)
 		return true
 	})
@@ -179,7 +186,7 @@ func (ws *watchers) publish(result *ledger.Result, certificate *wire.Certificate
 	if len(ws.bySubject) == 0 {
 		return
 	}
-	shown := map[*session][]int{}
+	shown, names := map[*session]news{}, namesAt(result)
 	for i, leaf := range result.Leaves {
 		about, ok := subjectOf(leaf.Leaf)
 		if !ok {
@@ -190,10 +197,11 @@ func (ws *watchers) publish(result *ledger.Result, certificate *wire.Certificate
 			if !w.answeredBy(outcome) {
 				return false
 			}
-			shown[w.session] = append(shown[w.session], i)
+			commit, n := ws.await(w.session, result, i, names), shown[w.session]
+			shown[w.session] = news{append(n.leaves, i), n.named || commit != nil, n.urgent || !w.canWait()}
 			if outcome.GetStatus() == wire.Status_STATUS_COMMITTED && !outcome.Applied && len(outcome.DroppedBy) == 0 &&
 				w.session.untilApplied {
-				ws.add(&watch{subject: subject{submitter: w.submitter, id: w.id}, session: w.session, member: w.member})
+				ws.add(&watch{subject: subject{submitter: w.submitter, id: w.id}, session: w.session, member: w.member, commit: commit})
 			}
 			return true
 		}
@@ -203,11 +211,28 @@ func (ws *watchers) publish(result *ledger.Result, certificate *wire.Certificate
 			ws.sift(about, show)
 		}
 	}
-	for sn, leaves := range shown {
-		sn.show(result, certificate, ws.await(sn, result, leaves))
-		sn.signal()
+	for sn, n := range shown {
+		if n.named {
+			n.leaves = append(n.leaves, names)
+		}
+		sn.show(result, certificate, n.leaves)
+		sn.charge()
+		if n.urgent {
+			sn.rouse()
+		}
 	}
 }
+
+// news is what one block has for one session.
+type news struct {
+	leaves []int
+	// named is set if it needs the leaf that names participants, and urgent if it cannot wait for the session's next update.
+	named, urgent bool
+}
+
+// canWait reports whether the answer is the root's word on a commit that its participants have already said is applied. In a
+// crowd that is not worth a write of its own. A client that could not check their words waits for one heartbeat more.
+func (w *watch) canWait() bool { return w.commit.acknowledged() && w.session.beat > limits.Heartbeat }
 
 func (ws *watchers) decline(sn *session, declines []*wire.Decline) {
 	if len(declines) == 0 {
@@ -231,8 +256,8 @@ func (sn *session) decline(declines ...*wire.Decline) {
 
 func (ws *watchers) open(v *visitor, first *wire.SubmitRequest) *session {
 	sn := &session{
-		visitor: v, wake: make(chan struct{}, 1), watches: map[*watch]struct{}{},
-		untilApplied: first.UntilApplied, epoch: first.Epoch, sharedPaths: first.SharedPaths,
+		visitor: v, wake: make(chan struct{}, 1), watches: map[*watch]struct{}{}, parts: map[string]*part{},
+		untilApplied: first.UntilApplied, epoch: first.Epoch, sharedPaths: first.SharedPaths, beat: limits.Heartbeat,
 	}
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
@@ -267,7 +292,7 @@ func (ws *watchers) next(sn *session) (update *wire.Update, owed bool, err error
 		sn.unread = slices.Delete(sn.unread, 0, 1)
 		sn.charge()
 	}
-	return update, len(sn.watches) > 0 || len(sn.unread) > 0, sn.err
+	return update, sn.owes(), sn.err
 }
 
 func (ws *watchers) nextBlock() <-chan struct{} {
@@ -282,6 +307,8 @@ func (ws *watchers) greet(sn *session, batch *wire.SubmitRequest, first bool) {
 	defer ws.mu.Unlock()
 	if first {
 		sn.epoch, sn.sharedPaths, sn.acknowledgements = batch.Epoch, batch.SharedPaths, batch.Acknowledgements
+		sn.slowBeats = batch.SlowHeartbeats
+		sn.heeds.Store(batch.Allowances)
 	}
 	sn.room(0)
 	sn.signal()

@@ -37,7 +37,9 @@ func (p *packer) pack(block *nodepb.Archived, saltSeed *[seedBytes]byte) []byte 
 		defer func() { block.Salts = salts }()
 		mark, seed, block.Salts = seededMark, saltSeed[:], nil
 	}
-	p.plain, _ = proto.MarshalOptions{}.MarshalAppend(p.plain[:0], block) // It has no strings, which alone can make this fail.
+	size := block.SizeVT()
+	p.plain = slices.Grow(p.plain[:0], size)[:size]
+	_, _ = block.MarshalToSizedBufferVT(p.plain) // Generated encoders do not fail.
 	if room := 1 + binary.MaxVarintLen64 + seedBytes + snappy.MaxEncodedLen(len(p.plain)); cap(p.packed) < room {
 		p.packed = make([]byte, room+room/4)
 	}

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// crossingsPerTree is twice what a usual tree makes, each with a block.
-	crossingsPerTree = 16
+	// hopsPerTree is how often a usual tree crosses between ledgers, each time with a block.
+	hopsPerTree = 8
 	// busyStrain is the strain at which a ledger has no time to spare, even if its machines have idle cores.
 	busyStrain = 20 * time.Millisecond
 )
@@ -26,8 +26,6 @@ type admission struct {
 	gauge    throttle.Gauge
 	strain   time.Duration
 	judgedAt time.Time
-	// othersShedAt is when another seat last said that it sheds load.
-	othersShedAt time.Time
 }
 
 func newAdmission() admission { return admission{throttle: throttle.New()} }
@@ -36,6 +34,9 @@ func newAdmission() admission { return admission{throttle: throttle.New()} }
 func (a *admission) hasRoom(now time.Time, r pool.Request) bool {
 	if r.Kind == pool.Query {
 		return request.IsOfWithdrawals(r.Submitter) || a.queries.HasRoom(r.Submitter)
+	}
+	if r.Heeds {
+		return a.throttle.HasRoomHeeded(now, r.Submitter)
 	}
 	return a.throttle.HasRoom(now, r.Submitter)
 }
@@ -68,15 +69,14 @@ func (t *intake) admit(b Block) {
 	}
 	a.gauge.Begin(b.Began)
 	a.gauge.End(t.now)
-	told := rule.ToldShedding.In(t.view.Format)
-	a.throttle.SetOthersCalm(told && t.now.Sub(a.othersShedAt) > throttle.Period+2*t.patience())
 	a.throttle.Count(t.now, len(b.Decoded.Calls), b.Result.View.Undecided, t.pool.Calls())
+	t.tellAllowance()
 	a.queries.Count(t.now, t.traffic(b), t.pool.Queries())
 	if t.now.Sub(a.judgedAt) < throttle.Period {
 		return
 	}
-	if told && a.throttle.Sheds(t.now) {
-		t.sendWithin(t.pace.gap(), t.otherSeats(), mesh.Clock, &nodepb.Pulse{Sheds: true})
+	if own := a.throttle.Pressure(t.now); own.Holds && rule.ToldShedding.In(t.view.Format) {
+		t.sendWithin(t.pace.gap(), t.otherSeats(), mesh.Clock, &nodepb.Pulse{Sheds: true, Overloaded: own.Overloaded})
 	}
 	var farthest time.Duration
 	for _, p := range t.carrier.peers {
@@ -87,17 +87,41 @@ func (t *intake) admit(b Block) {
 	farthest = min(farthest, limits.SlowestRoundTrip*time.Millisecond)
 	a.judgedAt, a.strain = t.now, a.gauge.Read(t.now)
 	a.throttle.Judge(t.now, throttle.Conditions{
-		Strain: a.strain, Distance: crossingsPerTree * (farthest/2 + 2*t.pace.trip),
-		Wires: crossingsPerTree / 2 * (farthest/2 + t.pace.trip),
-		Busy:  !t.pace.spare() || a.strain > busyStrain, Places: int(b.Result.View.Limits.GetTrees()),
+		Strain: a.strain, Wires: hopsPerTree * (farthest/2 + t.pace.trip),
+		Busy: !t.pace.spare() || a.strain > busyStrain, Places: int(b.Result.View.Limits.GetTrees()),
 	})
 }
 
 func (t *intake) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
 	if pulse.GetSheds() && t.view.Validators.Seat(from.Key[:]) >= 0 {
-		t.admission.othersShedAt = t.now
-		t.admission.throttle.OtherSheds(t.now)
+		t.admission.throttle.Hear(t.now, throttle.Pressure{Holds: true, Overloaded: pulse.Overloaded})
 	}
+}
+
+func (t *intake) tellAllowance() {
+	if allowance := t.admission.throttle.Allowance(); t.allowance.Load() == nil || *t.allowance.Load() != allowance {
+		t.allowance.Store(new(allowance))
+	}
+}
+
+// Overloaded reports whether calls wait for this validator, of which the oldest cannot be on time.
+func (m *Machine) Overloaded(now time.Time) bool {
+	return m.intake.admission.throttle.Pressure(now).Overloaded
+}
+
+// Report takes a client's word on the calls that it keeps back.
+func (m *Machine) Report(now time.Time, backlogs []throttle.Backlog) {
+	for _, backlog := range backlogs {
+		m.intake.admission.throttle.Report(now, backlog)
+	}
+}
+
+// Allowance returns how many undecided calls a submitter may have, or zero if that is not known. Any goroutine may call it.
+func (m *Machine) Allowance(submitter string) int {
+	if allowance := m.intake.allowance.Load(); allowance != nil {
+		return allowance.Of(submitter)
+	}
+	return 0
 }
 
 func (t *intake) traffic(b Block) throttle.Traffic {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,6 +57,27 @@ func TestALedgerThatHasBeenClosedIsNotTakenForOverloaded(t *testing.T) {
 				t.Fatalf("once it is open in format %d, it takes only %d calls", format, v.Load().Limit)
 			}
 		}
+	}
+}
+
+// A client that loses its validator sends all its undecided calls to the next.
+func TestCallsThatAreSentAgainNeedNoRoomAndTakeNone(t *testing.T) {
+	w := newWorld(t)
+	var ordered []pool.Request
+	for range 100 {
+		call, _ := w.cash.call("member0", "put")
+		ordered = append(ordered, call)
+	}
+	leader, next := w.cash.seat(0), w.cash.seat(1)
+	leader.step(func() { leader.Submit(w.now, ordered) })
+	w.run(100 * ms)
+	room := w.cash.seat(2).burst(100_000)
+	if slices.Contains(next.Submit(next.now, ordered[:50]), false) || next.burst(100_000) != room {
+		t.Error("they have taken the room of new calls")
+	}
+	fresh, _ := w.cash.call("member0", "put")
+	if next.Submit(next.now, []pool.Request{fresh})[0] || slices.Contains(next.Submit(next.now, ordered[50:]), false) {
+		t.Error("with no room left, it takes a new call, or refuses one that is sent again")
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/wire"
 )
 
 // Distant validators save a delay by sending their shares when the engine anticipates a block, before it is final. A quorum's
@@ -25,6 +26,8 @@ type anticipation struct {
 	at time.Time
 	// shared says that the share goes to this ledger too, and not only to the others.
 	shared bool
+	// misrouted says that the leader, or the link to it, has changed since the share was sent.
+	misrouted bool
 	// recorded says that its digest is on disk. Until then, waiting is what is to follow.
 	recorded bool
 	waiting  func()
@@ -38,31 +41,43 @@ func (a *anticipation) onceRecorded(then func()) {
 	}
 }
 
-func (c *certifier) anticipates() bool {
-	return c.pace.far() && c.caughtUp && c.seat >= 0 && !c.replay.underWay() && c.view.Unsealed == nil && !c.rollback.holds()
+func (p *replay) anticipates() bool {
+	return p.pace.far() && p.caughtUp && p.seat >= 0 && !p.underWay() && p.view.Unsealed == nil && !p.rollback.holds()
 }
 
-func (c *certifier) anticipate(id []byte, result *ledger.Result, signed Signed) *Signed {
-	if !c.anticipates() || result.Header.GetNext() != nil {
+func (p *replay) anticipate(id []byte, result *ledger.Result, signed Signed) *Signed {
+	if !p.anticipates() || result.Header.GetNext() != nil {
 		return nil
 	}
-	height, digest := result.View.Height, certify.HeaderDigest(result.HeaderBytes)
-	a := &anticipation{id: id, at: c.now, shared: rule.AnticipatedShares.In(c.view.Format)}
-	c.round(height).anticipation = a
-	c.replay.record(order.Signed{Height: height, Digest: digest[:], Anticipated: id}, func() {
-		c.carrier.sendShortcuts(result, signed.share)
-		if a.shared {
-			share := &nodepb.Share{Height: height, Digest: digest[:], Signature: signed.share, Anticipated: true}
-			c.notify(c.audience(), &nodepb.Notice{Shares: []*nodepb.Share{share}, Reading: signed.reading, Prompt: c.hurried()})
-		}
-		a.recorded = true
-		if a.waiting != nil {
-			a.waiting()
-		}
+	digest := certify.HeaderDigest(result.HeaderBytes)
+	share := &nodepb.Share{Height: result.View.Height, Digest: digest[:], Signature: signed.share, Anticipated: true}
+	a := p.certifier.beginAnticipation(share.Height, id, signed.reading)
+	p.record(order.Signed{Height: share.Height, Digest: digest[:], Anticipated: id}, func() {
+		p.certifier.shareAnticipated(a, result, share, signed.reading)
 	})
 	if !a.shared {
 		return nil
 	}
-	c.clock.hearOwn(signed.reading)
 	return &Signed{share: signed.share}
+}
+
+func (c *certifier) beginAnticipation(height uint64, id []byte, reading *wire.Reading) *anticipation {
+	a := &anticipation{id: id, at: c.now, shared: rule.AnticipatedShares.In(c.view.Format)}
+	c.round(height).anticipation = a
+	if a.shared {
+		c.clock.hearOwn(reading)
+	}
+	return a
+}
+
+// shareAnticipated is called once the share's digest is on disk.
+func (c *certifier) shareAnticipated(a *anticipation, result *ledger.Result, share *nodepb.Share, reading *wire.Reading) {
+	c.carrier.sendShortcuts(result, share.Signature, c.isOutpaced())
+	if a.shared {
+		c.shareAfar(share, reading)
+	}
+	a.recorded = true
+	if a.waiting != nil {
+		a.waiting()
+	}
 }

@@ -64,12 +64,13 @@ func TestAnAnticipatedShareIsRecordedAndSentOnce(t *testing.T) {
 		finalID      string
 		early, final effects
 	}{
-		"usually":                              {limits.Format, "id", effects{1, others, 1}, effects{}},
-		"the payload is final in another slot": {limits.Format, "other", effects{1, others, 1}, effects{1, others, 1}},
+		"usually":                              {limits.Format, "id", effects{1, 1, 1}, effects{}},
+		"the payload is final in another slot": {limits.Format, "other", effects{1, 1, 1}, effects{1, 1, 1}},
 		"beside the last release":              {limits.Format - 1, "id", effects{1, 0, 1}, effects{0, others, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			v, b := proposedAfar(t, c.format)
+			v.certifier.routes.presentAt = v.now
 			if signed := v.Anticipated(v.now, []byte("id"), b.Result, b.Signed); signed != nil {
 				b.Signed = *signed
 			}
@@ -140,13 +141,15 @@ func TestADistantFollowerJoinsSharesOnlyIfItCannotWaitForTheLeader(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			v, _ := proposedAfar(t, limits.Format)
-			w, joins, gather := v.l.w, 0, v.Gather
+			w, joins, asks, gather := v.l.w, 0, 0, v.Gather
 			w.run(time.Second)
 			v.Gather = func(set *wire.ValidatorSet, header []byte) Gathering { joins++; return gather(set, header) }
-			w.tamper = func(_, _ *validator, message proto.Message) bool {
+			w.tamper = func(from, to *validator, message proto.Message) bool {
 				notice, _ := message.(*nodepb.Notice)
-				if notice.GetWanted() > 0 {
+				if notice.GetWanted() > 0 && !c.withheld {
 					t.Error("a validator had to ask for a certificate")
+				} else if notice.GetWanted() > 0 && from == v && to.leads() {
+					asks++
 				}
 				return !c.withheld || len(notice.GetShares()) == 0 || notice.Shares[0].Certificate == nil
 			}
@@ -156,12 +159,13 @@ func TestADistantFollowerJoinsSharesOnlyIfItCannotWaitForTheLeader(t *testing.T)
 			before := v.certified
 			w.cash.load(time.Second, "put")
 			w.run(time.Second)
-			blocks, want := int(v.certified-before), 0
-			if c.client || c.withheld {
-				want = blocks
-			}
-			if joins != want || blocks < 10 {
+			// The others send it no shares until they have heard that it wants them, so it misses those of the first blocks.
+			blocks, unheard := int(v.certified-before), v.pace.window()
+			if wants := c.client || c.withheld; wants && joins < blocks-unheard || !wants && joins > 0 || blocks < 2*unheard {
 				t.Errorf("it joined the shares of %d of %d blocks", joins, blocks)
+			}
+			if asks > 1 {
+				t.Errorf("it asked %d times for certificates", asks)
 			}
 		})
 	}

@@ -96,7 +96,7 @@ func (m *Machine) Withholds() bool { return len(m.replay.withheld) > 0 }
 // registered in a lost block. The mesh bounds how many of those are checked at once.
 func (m *Machine) Shown(now time.Time, ledger string, seen *wire.Certificate) {
 	m.now = now
-	m.rollback.checkRollback(mesh.Peer{Ledger: ledger}, seen, func() {})
+	m.rollback.checkRollback(mesh.Peer{Ledger: ledger}, m.carrier.peer(ledger), seen, func() {})
 }
 
 // Unchecked returns the certificates of this ledger that wait to be checked. A driver that is about to check others
@@ -117,13 +117,13 @@ func (m *Machine) Voucher(block *ledger.Block, height uint64, set *wire.Validato
 
 // Anticipates reports whether the next block is worth executing before it is final. It is not while the share might have
 // to be held back, after a restart, a restore or a handover.
-func (m *Machine) Anticipates() bool { return m.certifier.anticipates() }
+func (m *Machine) Anticipates() bool { return m.replay.anticipates() }
 
 // Anticipated sends the share of a block that may yet be abandoned. It returns what to give Executed for that block, or nil if
 // the block is to be signed again.
 func (m *Machine) Anticipated(now time.Time, id []byte, result *ledger.Result, signed Signed) *Signed {
 	m.now = now
-	return m.certifier.anticipate(id, result, signed)
+	return m.replay.anticipate(id, result, signed)
 }
 
 // Recorded says that so many more of the digests in Output.Signed are on disk.

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -20,8 +19,8 @@ import (
 // a quorum's, checks the result once, and sends the certificate along with its next proposal. A follower checks it together with
 // the foreign certificates in that proposal, which costs less than half as much as checking it alone.
 //
-// Distant validators send their shares to everyone. A follower joins them itself if someone is waiting for it, or if the
-// leader's certificate is late. All validators do both at the end of an epoch, when it is unclear who leads. They share that
+// A distant follower asks for the shares and joins them itself if someone is waiting for it, or if the leader's certificate is
+// late (quiet.go). Shares go to everyone at the end of an epoch, when it is unclear who leads. Validators share that
 // last header only once they have every earlier certificate, since without the leaver the honest ones could not make those
 // any more.
 //
@@ -53,23 +52,34 @@ var (
 	ErrGone = errors.New("the missing certificates have been pruned")
 )
 
-type certifier struct {
-	*core
-	proposer *proposer
-	links    *links
-	clock    *clock
-	rotation *rotation
-	judge    *judge
-	replay   *replay
-	rollback *rollback
-	carrier  *carrier
-
+// chain is the certifier's record of headers and certificates, which lower parts read.
+type chain struct {
 	// Heights up to first needed no certificate, and those up to height have one.
 	first, height uint64
 	rounds        map[uint64]*round
 	// executed are the rounds that have a header, oldest first.
 	executed []*round
 	recent   [recentCertificates]*wire.Certificate
+}
+
+// recentAt returns the certificate of a height if that is still in memory, or nil.
+func (c *chain) recentAt(height uint64) *wire.Certificate {
+	if height <= c.first || height > c.height || c.height-height >= recentCertificates {
+		return nil
+	}
+	return c.recent[height%recentCertificates]
+}
+
+type certifier struct {
+	*core
+	links    *links
+	clock    *clock
+	rotation *rotation
+	rollback *rollback
+	carrier  *carrier
+
+	*chain
+
 	checking bool
 	// untold are the latest certificates in a row that it has made from shares that were meant for a leader, while it did not lead.
 	untold []*nodepb.Share
@@ -78,10 +88,11 @@ type certifier struct {
 	askedAt   time.Time
 	asked     uint64
 	clientsAt time.Time
+	// releasedAt is when shares were last let go. The wait for their certificates begins only then.
+	releasedAt time.Time
 	// neededUntil is until when this validator counts as needed.
 	neededUntil time.Time
-	// prompt is until when each follower is sent certificates at once.
-	prompt map[mesh.Key]time.Time
+	routes      routes
 }
 
 func (c *certifier) round(height uint64) *round {
@@ -91,22 +102,14 @@ func (c *certifier) round(height uint64) *round {
 	return c.rounds[height]
 }
 
-// recentAt returns the certificate of a height if that is still in memory, or nil.
-func (c *certifier) recentAt(height uint64) *wire.Certificate {
-	if height <= c.first || height > c.height || c.height-height >= recentCertificates {
-		return nil
-	}
-	return c.recent[height%recentCertificates]
-}
-
 // Signed is a validator's signatures for one block. It is empty for one without a seat.
 type Signed struct {
 	share   []byte
 	reading *wire.Reading
 }
 
-// beginRound shares an executed block's header.
-func (c *certifier) beginRound(b Block, before *ledger.View) {
+// beginRound takes an executed block's header.
+func (c *certifier) beginRound(b Block, before *ledger.View) *round {
 	r := c.round(c.view.Height)
 	r.result, r.set, r.seen, r.at = b.Result, before.Validators, b.Seen, c.now
 	r.header, r.digest = b.Result.HeaderBytes, certify.HeaderDigest(b.Result.HeaderBytes)
@@ -126,12 +129,7 @@ func (c *certifier) beginRound(b Block, before *ledger.View) {
 	if b.Signed.reading != nil {
 		c.clock.hearOwn(b.Signed.reading)
 	}
-	if b.Signed.share != nil {
-		share := &nodepb.Share{Height: r.height, Digest: r.digest[:], Signature: b.Signed.share}
-		if !c.replay.withhold(r, b.Record, share) {
-			c.replay.release(r, share, b.Signed.reading)
-		}
-	}
+	return r
 }
 
 // adoptShare takes this validator's share of a final block, whose digest is on disk, and sends it unless it has been sent.
@@ -141,7 +139,7 @@ func (c *certifier) adoptShare(r *round, share *nodepb.Share, reading *wire.Read
 		return
 	}
 	r.own = share
-	if r.anticipation != nil && r.anticipation.shared {
+	if r.anticipation != nil && r.anticipation.shared && !r.anticipation.misrouted {
 		r.keep(c.Self, share, c.now)
 	} else {
 		c.share(r, reading)
@@ -161,24 +159,12 @@ func (c *certifier) share(r *round, reading *wire.Reading) {
 	case r.result.Header.GetNext() != nil:
 		c.send(c.audience(), mesh.Shares, notice)
 	case c.pace.far():
-		c.notify(c.audience(), notice)
+		c.shareAfar(r.own, reading)
 	default:
 		c.send(c.toLeader(), mesh.Shares, notice)
 	}
 	if c.pace.far() && c.caughtUp && r.anticipation == nil {
-		c.carrier.sendShortcuts(r.result, r.own.GetSignature())
-	}
-}
-
-// notify sends a notice at once to the leader and to those who are in a hurry. For the rest it waits for another message.
-func (c *certifier) notify(audience []mesh.Key, notice *nodepb.Notice) {
-	encoded := c.encode(notice)
-	for _, to := range audience {
-		message := mesh.Message{To: to, Channel: mesh.Shares, Bytes: encoded}
-		if c.now.After(c.prompt[to]) && !c.isLeader(to) {
-			message.Within = 2 * c.pace.gap()
-		}
-		c.out.Sends = append(c.out.Sends, message)
+		c.carrier.sendShortcuts(r.result, r.own.GetSignature(), c.isOutpaced())
 	}
 }
 
@@ -187,10 +173,19 @@ func (c *certifier) newLeader() {
 	c.shareAgain()
 }
 
+// noteRelease is told that withheld shares have been let go.
+func (c *certifier) noteRelease() { c.releasedAt = c.now }
+
 // expectClients is told that a client has just sent a request, and will wait for certificates.
 func (c *certifier) expectClients() { c.clientsAt = c.now }
 
 func (c *certifier) shareAgain() {
+	c.routes.presentAt, c.routes.outpaced = time.Time{}, 0
+	for _, r := range c.rounds {
+		if r.anticipation != nil {
+			r.anticipation.misrouted = r.anticipation.recorded
+		}
+	}
 	for _, r := range c.executed {
 		c.share(r, nil)
 	}
@@ -203,21 +198,11 @@ func (c *certifier) hurried() bool {
 }
 
 func (c *certifier) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
-	if !bytes.Equal(notice.GetCut(), c.view.SignedCut) { // Its shares would look like another header of this validator's blocks.
-		return
-	}
-	c.judge.hear(from.Key)
 	if notice.GetReading() != nil {
 		c.clock.hear(from, notice.GetReading())
 	}
 	if notice.GetPrompt() || notice.GetWanted() > 0 {
-		c.prompt[from.Key] = c.now.Add(c.patience())
-	}
-	if notice.GetResigns() { // The engine may have moved the lead already.
-		c.judge.noteResignation(from.Key)
-	}
-	if notice.GetResigns() && c.isLeader(from.Key) {
-		c.judge.complain(resigned)
+		c.routes.prompt[from.Key] = c.now.Add(c.patience())
 	}
 	for _, share := range notice.GetShares() {
 		if height := share.GetHeight(); c.height < height && height <= c.height+Window && proto.Size(share) <= shareBytes {
@@ -228,51 +213,6 @@ func (c *certifier) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
 			}
 		}
 	}
-	c.replay.noteAnswer(from.Key, min(notice.GetAnswered(), c.height+Window+1))
-	if notice.GetWanted() > 0 {
-		c.bill(2 * budget.Lookup)
-		c.answer(from.Key, notice.GetWanted())
-	}
-	// The leader may be keeping blocks from this validator, so that the others lack its shares. Its engine then has to ask.
-	if notice.GetWanted() > c.view.Height && !c.leads() {
-		c.proposer.wake()
-	}
-}
-
-func (c *certifier) answer(to mesh.Key, from uint64) {
-	inMemory := max(c.first, c.height-min(c.height, recentCertificates)) + 1
-	shares, replaying, again := c.replay.recorded(from), c.replay.underWay(), max(from, c.height+1)
-	for height := max(from, inMemory); height <= c.view.Height && height-from < Window; height++ {
-		if height <= c.height {
-			shares = append(shares, &nodepb.Share{Height: height, Certificate: c.recent[height%recentCertificates]})
-		} else if own := c.rounds[height].own; own != nil {
-			shares = append(shares, own)
-		}
-	}
-	read := 0
-	addArchived := func(from, count uint64) (found bool) {
-		certificates, bytes := c.Archived(from, int(count))
-		for i, certificate := range certificates {
-			shares = append(shares, &nodepb.Share{Height: from + uint64(i), Certificate: certificate})
-		}
-		read += bytes
-		return len(certificates) > 0
-	}
-	c.start(func() {
-		if replaying && again-from < Window {
-			addArchived(again, Window-(again-from))
-		}
-		if from < inMemory && !addArchived(from, min(inMemory-from, Window)) {
-			shares = append(shares, &nodepb.Share{Height: from, Gone: true})
-		}
-	}, func() {
-		c.bill(budget.Read(read))
-		each := 2*mesh.Shares.Limit()/shareBytes - 1 // No two blocks in a row are handovers, and any other is small.
-		for ; len(shares) > each; shares = shares[each:] {
-			c.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares[:each]})
-		}
-		c.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares, Answered: from + Window})
-	})
 }
 
 func (c *certifier) unchecked() (claims []certify.Claim) {
@@ -306,16 +246,22 @@ func (c *certifier) checked(claims []certify.Claim, verdicts []bool) {
 	}
 }
 
-// certify hands on the blocks that have their certificates, and works on the rest.
-func (c *certifier) certify() {
+// handOn publishes the blocks that have their certificates, and returns their rounds.
+func (c *certifier) handOn() (ended []*round) {
 	var last *round
 	for len(c.executed) > 0 && c.executed[0].certificate != nil {
 		last, c.executed = c.executed[0], c.executed[1:]
 		c.publish(last)
+		ended = append(ended, last)
 	}
 	if last != nil && c.caughtUp {
 		c.carrier.carryFrom(&certified{last.result, last.certificate})
 	}
+	return ended
+}
+
+// certify works on the blocks that lack their certificates.
+func (c *certifier) certify() {
 	if len(c.executed) == 0 {
 		return
 	}
@@ -327,7 +273,7 @@ func (c *certifier) certify() {
 		c.checkRounds()
 	}
 	oldest := c.executed[0]
-	since := later(oldest.at, c.replay.releasedAt)
+	since := later(oldest.at, c.releasedAt)
 	waited := max(c.askedAt.Sub(since), 0)
 	askAt := since.Add(waited + min(waited, stuckAfter/2) + c.patience() + c.links.queueing())
 	replaying := (len(c.executed) >= replayBacklog || !c.caughtUp || c.asked == 0) && oldest.height > c.asked
@@ -408,9 +354,9 @@ func (c *certifier) publish(r *round) {
 	delete(c.rounds, r.height)
 	c.pace.learnTurnaround(c.leads() && c.caughtUp, c.now.Sub(r.seen))
 	c.noteNeeded(r)
+	c.followRoutes(r)
 	c.height, c.recent[r.height%recentCertificates] = r.height, r.certificate
 	c.rollback.followCertificate(r.height)
-	c.judge.followRound(r)
 	c.out.Certified = append(c.out.Certified, r.certificate)
 	if r.result.Header.GetNext() != nil {
 		c.rotation.handOver(r.certificate)
@@ -422,8 +368,6 @@ func (c *certifier) publish(r *round) {
 	}
 	if c.leads() && c.caughtUp {
 		c.notify(c.subscribers(), &nodepb.Notice{Shares: []*nodepb.Share{{Height: r.height, Certificate: r.certificate}}})
-	} else if c.caughtUp && r.asked && !r.fromLeader && !c.pace.far() && c.judge.past(settledBlocks) {
-		c.judge.charge(c.patience(), withholding)
 	}
 }
 

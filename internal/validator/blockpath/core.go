@@ -27,6 +27,8 @@ type core struct {
 	// seat is -1 without one, and leader is -1 until the engine has named one.
 	seat, leader int
 	caughtUp     bool
+	// catchingUp is set from when the engine is found catching up until the first block after that.
+	catchingUp bool
 	// behind is how many blocks after the last were known to be final. An observer may have caught up long ago, and lag again.
 	behind uint64
 	// payer is the peer whose message is being handled, if any.
@@ -98,6 +100,8 @@ func (c *core) isLeader(key mesh.Key) bool {
 	return c.leader >= 0 && key == keyOf(c.view.Validators, c.leader)
 }
 
+func (c *core) tripToLeader() time.Duration { return c.RoundTrip(keyOf(c.view.Validators, c.leader)) }
+
 func (c *core) otherSeats() []mesh.Key { return c.others(c.view.Validators.GetValidators()) }
 
 func (c *core) others(validators []*wire.Validator) []mesh.Key {
@@ -158,9 +162,9 @@ func (c *core) shun(validator mesh.Peer, err error) {
 }
 
 func encode(message proto.Message) []byte {
-	encoded, err := proto.Marshal(message)
+	encoded, err := message.(interface{ MarshalVT() ([]byte, error) }).MarshalVT()
 	if err != nil {
-		panic(err) // Only a string can make this fail, and the only one is the name of a registered ledger.
+		panic(err) // Generated encoders do not fail.
 	}
 	return encoded
 }

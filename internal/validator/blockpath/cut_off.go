@@ -96,9 +96,6 @@ func (c *carrier) watchBypass(p *peer) {
 			c.offer(p, n)
 		}
 	}
-	if c.leads() && o.bypass.cutsOff(c.now) {
-		c.judge.resignCutOff()
-	}
 }
 
 func (c *carrier) cutOffFrom(now time.Time) (names []string) {
@@ -112,6 +109,9 @@ func (c *carrier) cutOffFrom(now time.Time) (names []string) {
 }
 
 func (j *judge) resignCutOff() {
+	if !j.leads() || j.carrier.cutOffFrom(j.now) == nil {
+		return
+	}
 	j.resigned = j.resigned || j.mayResign()
 	if j.resigned && j.now.Sub(j.resignedAt) >= retryEvery {
 		j.resignedAt = j.now

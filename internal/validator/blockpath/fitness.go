@@ -1,6 +1,7 @@
 package blockpath
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +14,8 @@ import (
 )
 
 // A ledger needs only a quorum of its followers, but waits for its leader at every step. So a leader with a slow disk, too little
-// CPU or a wrong firewall rule delays every deal. Followers can hardly tell that from a light load, but an honest leader can.
+// CPU, a lossy link or a wrong firewall rule delays every deal. Followers can hardly tell that from a light load, but an honest
+// leader can.
 //
 // Every seat measures its own handicap, which is the time that it would add to each block if it led, and tells the others. All
 // execute the same blocks, so their figures can be compared. A seat limps if its handicap is far above the median. It then gives
@@ -31,6 +33,10 @@ const (
 	lameFor = 30 * time.Second
 	// longestNap is the longest of the timers by which a validator finds out how long it has to wait before it runs.
 	longestNap = 100 * time.Millisecond
+	// A spell ends with a block, so one that lasts for idleSpell is an idle ledger's.
+	idleSpell = 3 * spell
+	// perLostShare is about what a block would wait for resends, if every packet had to be sent twice.
+	perLostShare = 400 * time.Millisecond
 )
 
 // ailment is one cause of a handicap.
@@ -40,6 +46,7 @@ const (
 	slowDisk ailment = iota
 	stalls
 	slowExecution
+	badLinks
 	ailments
 )
 
@@ -49,8 +56,9 @@ var symptoms = [ailments]struct {
 	text     string
 }{
 	slowDisk:      {2, "its disk is slow: a write waits %v for its sync"},
-	stalls:        {4, "it is short of CPU, or is being throttled: it waits %v each time before it runs"},
+	stalls:        {8, "it is short of CPU, or is being throttled: it waits %v each time before it runs"},
 	slowExecution: {1, "its CPU, or the disk of its state, is slow: a block takes %v to execute"},
+	badLinks:      {2, "its links lose or hold up packets: a message to most seats is %v late"},
 }
 
 // gauge has the means of some samples in the last few spells, newest first.
@@ -61,9 +69,13 @@ type gauge struct {
 
 func (g *gauge) add(sample time.Duration) { g.sum, g.samples = g.sum+sample, g.samples+1 }
 
+// endSpell keeps what it knew if there has been no sample. A sync can outlast a spell, and that is no sign of health.
 func (g *gauge) endSpell() {
+	if g.samples == 0 {
+		return
+	}
 	copy(g.means[1:], g.means[:])
-	g.means[0], g.sum, g.samples = g.sum/max(g.samples, 1), 0, 0
+	g.means[0], g.sum, g.samples = g.sum/g.samples, 0, 0
 }
 
 // lasting is what every one of those spells has shown.
@@ -92,6 +104,8 @@ type fitness struct {
 	// inOffice is its handicap when it last limped as the leader, and lameUntil is when that lapses.
 	inOffice  handicap
 	lameUntil time.Time
+
+	leaderLinks
 }
 
 type handicap struct {
@@ -104,19 +118,46 @@ type handicap struct {
 // followBlock takes the samples of a block. Those of a validator that is catching up say nothing of how it would lead.
 func (f *fitness) followBlock(b Block) {
 	if !f.caughtUp || f.seat < 0 {
-		f.gauges = [ailments]gauge{}
+		for kind := range f.gauges {
+			f.gauges[kind].sum, f.gauges[kind].samples = 0, 0
+		}
 		return
 	}
 	f.gauges[slowExecution].add(f.now.Sub(b.Began))
+	f.overtaken.add(min(b.Overtaken, spell/2))
 	if f.wakeAt.IsZero() {
 		// The naps vary, so that they cannot fall into step with a quota's period.
 		const lengths, stride = 16, 7
 		f.wakeAt = f.now.Add(longestNap * time.Duration(f.view.Height*stride%lengths+1) / lengths)
 	}
 	if f.now.Sub(f.spellAt) >= spell {
+		f.gauges[badLinks].add(f.lateness())
+		f.tellLeader()
 		f.spellAt = f.now
 		f.assess(f.endSpell())
 	}
+}
+
+// lateness returns what most of this validator's links add to their distance. One lossy seat shows on only one link of each other
+// seat. Pings wait for cores too, which is no fault of a link, and those of an idle ledger are too old to go by.
+func (f *fitness) lateness() time.Duration {
+	if f.Link == nil {
+		return 0
+	}
+	crowding, late := f.usualStretch(), []time.Duration{0}
+	for _, seat := range f.otherSeats() {
+		excess, loss := f.Link(seat)
+		if f.now.Sub(f.spellAt) >= idleSpell {
+			excess = 0
+		}
+		late = append(late, max(excess-crowding, time.Duration(loss*float64(perLostShare))))
+	}
+	return median(late)
+}
+
+// usualStretch is that of the median seat. The pace goes by the slowest that is needed, which would excuse itself.
+func (f *fitness) usualStretch() time.Duration {
+	return median(f.pace.stretches[:f.view.Validators.Seats()])
 }
 
 func (f *fitness) noteSync(took time.Duration) { f.gauges[slowDisk].add(took) }
@@ -137,6 +178,14 @@ func (f *fitness) endSpell() (own handicap) {
 		own.lasting, own.mean = own.lasting+part, own.mean+time.Duration(symptom.perBlock)*g.mean()
 		if part > worst {
 			worst, own.cause = part, fmt.Sprintf(symptom.text, g.lasting().Round(time.Millisecond))
+		}
+	}
+	if held := f.heldUp(); held > 0 {
+		// The followers may see the same losses as this validator does.
+		more := max(held-time.Duration(symptoms[badLinks].perBlock)*f.gauges[badLinks].lasting(), 0)
+		own.lasting, own.mean = own.lasting+more, own.mean+more
+		if held > worst {
+			own.cause = fmt.Sprintf("its links lose or hold up packets: its followers say that they delay a block by %v", held)
 		}
 	}
 	if names := f.unreached(); len(names) > 0 {
@@ -166,8 +215,7 @@ func (f *fitness) assess(own handicap) {
 		own = f.inOffice
 	}
 	f.report(own.mean)
-	median := slices.Sorted(slices.Values(f.handicaps[:f.view.Validators.Seats()]))[f.view.Validators.Seats()/2]
-	if own.lasting <= 2*median+leastHandicap+(f.pace.usualStretch()+f.pace.trip)/2 {
+	if own.lasting <= 2*median(f.handicaps[:f.view.Validators.Seats()])+leastHandicap+f.usualStretch()/2 {
 		f.cause = ""
 		return
 	}
@@ -177,6 +225,8 @@ func (f *fitness) assess(own handicap) {
 		f.Log.Warn("giving up the lead", "because", own.cause)
 	}
 }
+
+func median[T cmp.Ordered](values []T) T { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
 // report tells the other seats of a handicap that has changed by much.
 func (f *fitness) report(own time.Duration) {
@@ -189,9 +239,18 @@ func (f *fitness) report(own time.Duration) {
 }
 
 func (f *fitness) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
-	if seat := f.view.Validators.Seat(from.Key[:]); seat >= 0 && pulse.HandicapMs != nil {
+	seat := f.view.Validators.Seat(from.Key[:])
+	if seat >= 0 && pulse.HandicapMs != nil {
 		f.handicaps[seat] = time.Duration(pulse.GetHandicapMs()) * time.Millisecond
 	}
+	if seat >= 0 && pulse.GetHeldUpMs() > 0 && f.leads() {
+		f.holdUps[seat] = holdUp{time.Duration(pulse.GetHeldUpMs()) * time.Millisecond, f.now}
+	}
+}
+
+func (f *fitness) newLeader() {
+	f.leaderLinks = leaderLinks{}
+	f.reportAgain()
 }
 
 // reportAgain is called for a new link, and when a seat has changed hands.

@@ -158,7 +158,9 @@ func TestBatchesFromBeforeAHandoverAreCheckedThemselves(t *testing.T) {
 
 	forged, honest := &arrival{Delivery: w.deliveryFromFx(1, []byte{1}), from: w.fx.seat(6).peer}, &arrival{Delivery: next}
 	at := standing{v.carrier.peer("fx").in.executed.Received, v.carrier.peer("fx").in.chain()}
-	v.carrier.checkStreams([]*streamCheck{{arrivals: []*arrival{forged, honest}, validators: set, executed: at, held: at}})
+	v.carrier.checkStreams([]*streamCheck{{
+		arrivals: []*arrival{forged, honest}, validators: set, executed: at, held: at, view: v.view,
+	}})
 	if forged.err == nil || honest.err != nil || len(honest.found.batches) != 1 {
 		t.Fatalf("the forgery gave %v, and the true delivery %v", forged.err, honest.err)
 	}

@@ -45,6 +45,7 @@ func TestAValidatorInFormat6SendsNothingOfFormat7(t *testing.T) {
 		w.cash.load(time.Second, "put")
 		w.run(5 * time.Second)
 
+		v = w.cash.seat(1)
 		w.cash.order(nil)
 		next := w.cash.blocks[len(w.cash.blocks)-1]
 		signed, err := v.Sign(next.Result, v.view.Validators)

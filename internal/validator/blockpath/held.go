@@ -45,7 +45,7 @@ func (r *rollback) hold(witness string, header *wire.Header) (news bool) {
 	if r.excludes(header) {
 		r.fail(RolledBack(witness, header))
 	}
-	news = header.GetHeight() > max(r.certifier.height, r.held.GetHeight()) && !r.hasComputed(header)
+	news = header.GetHeight() > max(r.chain.height, r.held.GetHeight()) && !r.hasComputed(header)
 	if news {
 		r.held = sighting{Header: header, witness: witness}
 	}
@@ -54,13 +54,13 @@ func (r *rollback) hold(witness string, header *wire.Header) (news bool) {
 
 // excludes reports whether this validator's times or its latest certificates rule a header out.
 func (r *rollback) excludes(header *wire.Header) bool {
-	ours := r.certifier.recentAt(header.GetHeight())
+	ours := r.chain.recentAt(header.GetHeight())
 	return r.timeline.excludes(header) || ours != nil && !r.isEncodingOf(ours.GetHeader(), header)
 }
 
 // hasComputed is for a height that has no certificate yet. Another header there may be only this validator's own mistake.
 func (r *rollback) hasComputed(header *wire.Header) bool {
-	round := r.certifier.rounds[header.GetHeight()]
+	round := r.chain.rounds[header.GetHeight()]
 	return round != nil && round.header != nil && r.isEncodingOf(round.header, header)
 }
 
@@ -115,17 +115,18 @@ func (r *rollback) doubt(round *round, share *nodepb.Share) bool {
 	return waits
 }
 
-// releaseDoubted lets go of the shares that may be signed by now, and drops those that nobody needs any more.
-func (r *rollback) releaseDoubted() {
+// clearDoubted returns the shares that may be signed by now, and drops those that nobody needs any more.
+func (r *rollback) clearDoubted() (cleared []doubted) {
 	for ; len(r.doubted) > 0 && r.out.Err == nil; r.doubted = r.doubted[1:] {
 		switch first := r.doubted[0]; {
 		case first.certificate != nil:
 		case r.maySign(first.round):
-			r.replay.letGo(first.round, first.share, nil)
+			cleared = append(cleared, first)
 		default:
-			return
+			return cleared
 		}
 	}
+	return cleared
 }
 
 func (r *rollback) unreached(now time.Time) string {

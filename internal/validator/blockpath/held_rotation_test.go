@@ -22,7 +22,7 @@ func TestNoLeaderIsTimedForARotationThatIsHeld(t *testing.T) {
 			if view.Rotation, view.RotationHeld = change, held; change.Resizes() {
 				view.ResizingFrom = view.Height
 			}
-			v.view, v.rotation = &view, rotation{core: &v.core, clock: &v.clock, resize: resize{from: view.ResizingFrom}}
+			v.view, v.rotation = &view, rotation{core: &v.core, resize: resize{from: view.ResizingFrom}}
 			v.rotation.newcomer = l.Reading(newcomer, w.now.UnixMilli())
 			for seat, validator := range set.Validators {
 				h := &v.rotation.resize.bySeat[seat]

@@ -77,6 +77,17 @@ const (
 	replaced    = "its seat has gone to a newcomer"
 )
 
+// tenure is what the judge has counted that lower parts need too.
+type tenure struct {
+	// executedAt is when the last block was executed since this validator caught up.
+	executedAt time.Time
+	// Of the present leader's blocks the first few, the backlog, were final already when this validator began to execute them.
+	blocks, backlog int
+}
+
+// past reports whether the present leader has had more than so many blocks.
+func (t *tenure) past(blocks int) bool { return t.blocks-t.backlog > blocks }
+
 type judge struct {
 	*core
 	intake    *intake
@@ -87,12 +98,14 @@ type judge struct {
 	certifier *certifier
 	carrier   *carrier
 
-	// executedAt is when the last block was executed, and fedAt the last with fresh inputs.
-	executedAt, fedAt time.Time
+	*tenure
+
+	// fedAt is when the last block with fresh inputs was executed.
+	fedAt time.Time
 	// lag is how long after a quorum this validator has lately executed blocks, and lastLag how long for the last that was
 	// certified. A certificate counts only once it is checked, or a leader could make its followers blame themselves.
 	lag, lastLag time.Duration
-	catchingUp   bool
+	trailing     bool
 	complainedAt time.Time
 	// uncertifiedAt is when a certificate was last long overdue.
 	uncertifiedAt time.Time
@@ -109,9 +122,8 @@ type judge struct {
 	resigned     bool
 	resignedAt   time.Time
 	resignations resignations
-	// A change of leader forgets these. Of the blocks, own were proposed by this validator, and the first few, the backlog,
-	// were final already when it began to execute them.
-	blocks, own, backlog int
+	// own counts the blocks of this term that this validator has proposed.
+	own int
 	// The term began at a height. By the ledger's time, its padded blocks will be forgiven at forgivenMs.
 	began      uint64
 	forgivenMs int64
@@ -126,9 +138,6 @@ func (j *judge) remember(before *ledger.View) (settled *ledger.View) {
 	j.views[before.Height%settledAfar] = before
 	return settled
 }
-
-// past reports whether the present leader has had more than so many blocks.
-func (j *judge) past(blocks int) bool { return j.blocks-j.backlog > blocks }
 
 func (j *judge) newTerm(height uint64) {
 	for with := range j.debts {
@@ -201,11 +210,20 @@ func (j *judge) followRound(r *round) {
 	if waited >= j.patience() && j.lastLag == 0 && !j.leads() && j.past(j.pace.settled()) && j.hasSeatsToSpare() {
 		j.owe(poorExcuse, waited, uncertified)
 	}
+	if j.caughtUp && !j.leads() && r.asked && !r.fromLeader && !j.pace.far() && j.past(settledBlocks) {
+		j.charge(j.patience(), withholding)
+	}
 }
 
-func (j *judge) hear(from mesh.Key) {
-	if seat := j.view.Validators.Seat(from[:]); seat >= 0 {
+func (j *judge) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
+	if seat := j.view.Validators.Seat(from.Key[:]); seat >= 0 {
 		j.heardAt[seat] = j.now
+	}
+	if notice.GetResigns() { // The engine may have moved the lead already.
+		j.noteResignation(from.Key)
+	}
+	if notice.GetResigns() && j.isLeader(from.Key) {
+		j.complain(resigned)
 	}
 }
 
@@ -219,11 +237,16 @@ func (j *judge) silences() (silences [limits.MostSeats]time.Duration) {
 	return silences
 }
 
-// hasSeatsToSpare reports whether fewer than f seats are down. Otherwise all the rest have voted for every final block, so a late
-// share is its sender's own fault. It goes by the links, since liars can vote and yet say nothing to this validator.
+// hasSeatsToSpare reports whether fewer than f followers are down. Otherwise all the rest have voted for every final block, so a
+// late share is its sender's own fault. A lying leader does not count, so its accomplices alone are too few to excuse it.
 func (j *judge) hasSeatsToSpare() bool {
-	down := slices.DeleteFunc(j.otherSeats(), func(seat mesh.Key) bool { return j.Speaks(seat[:]) > 0 })
-	return len(down) < j.view.Validators.Faulty()
+	set, down := j.view.Validators, 0
+	for seat, validator := range set.GetValidators() {
+		if seat != j.seat && (j.Speaks(validator.GetNodeKey()) == 0 || j.pace.away[seat] && seat != j.leader) {
+			down++
+		}
+	}
+	return down < set.Faulty()
 }
 
 // review judges a block's leader.
@@ -233,8 +256,8 @@ func (j *judge) review(b Block, in inputs) {
 		return
 	}
 	// A validator that has fallen far behind fetches certificates late, so they do not show when the others were done.
-	j.catchingUp = b.Behind >= Window/2 || j.catchingUp && b.Behind > 1
-	if j.catchingUp {
+	j.trailing = b.Behind >= Window/2 || j.trailing && b.Behind > 1
+	if j.trailing {
 		lag = longestLull
 	}
 	// A block's ordering begins when it is seen, or when the block before it has been executed.

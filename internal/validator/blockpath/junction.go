@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -22,13 +24,16 @@ const (
 	// spoiledFor is how long a source has no shortcut after one whose shares were false to the end. Finding that out takes
 	// several pairings, for which the honest seats in a join cannot be charged.
 	spoiledFor = time.Second
+	// carefulFor is how long a source's shares are checked as they are joined, once a sum of them has turned out to be false. So a
+	// liar can cause one check in vain in that time.
+	carefulFor = time.Minute
 )
 
 // junction is where one source's shares and uncertified deliveries wait for each other. Each seat has its own room in it, so a
 // liar can neither push out nor stand in for what honest seats have sent.
 type junction struct {
-	open         []*shortcut // oldest first
-	spoiledUntil time.Time
+	open                       []*shortcut // oldest first
+	spoiledUntil, carefulUntil time.Time
 }
 
 // shortcut is a block of another ledger, whose shares this validator joins itself.
@@ -38,6 +43,8 @@ type shortcut struct {
 	deliveries []*arrival
 	// news says that something has come since the last join began, and failed that the last join made no certificate.
 	news, joining, failed bool
+	// summed says that its certificate has not been checked.
+	summed bool
 }
 
 func (s *shortcut) heard(seat mesh.Key) bool {
@@ -101,6 +108,20 @@ func (j *junction) find(source *wire.ValidatorSet, digest identity.Digest, now t
 	s := &shortcut{round: round{set: source, digest: digest, seen: now}}
 	j.open = append(j.open, s)
 	return s
+}
+
+// takeBack has the shares of a delivery whose sum was false joined again, with care.
+func (j *junction) takeBack(a *arrival, now time.Time) {
+	s := a.summed
+	j.carefulUntil = now.Add(carefulFor)
+	again := &arrival{Delivery: proto.CloneOf(a.Delivery), from: a.from, size: a.size, patient: a.patient}
+	s.deliveries = append(s.deliveries, again)
+	if s.summed {
+		s.certificate, s.summed, s.news = nil, false, true
+		for _, w := range s.words {
+			w.added = false
+		}
+	}
 }
 
 func (j *junction) dropOldest(now time.Time) {

@@ -61,7 +61,7 @@ func TestAKeptKeyCannotCompleteAnAbandonedBlockAndStopAValidator(t *testing.T) {
 	if v.err != nil {
 		t.Fatal(v.err)
 	}
-	v.step(func() { v.rollback.checkPosition(w.fx.seat(0).peer, shown, func() {}) })
+	v.step(func() { v.rollback.checkPosition(w.fx.seat(0).peer, v.carrier.peer("fx"), shown, func() {}) })
 	w.run(time.Second)
 	knownbug.Expect(t, v.err, ErrRolledBack.Error())
 }

@@ -1,6 +1,7 @@
 package blockpath
 
 import (
+	"bytes"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -77,7 +78,7 @@ func (m *Machine) Receive(now time.Time, from mesh.Peer, message *Message) {
 	defer func() { m.payer = mesh.Key{} }()
 	m.bill(budget.Cost(message.items)*budget.Item + budget.Cost(message.unpacked)*budget.ByteIn)
 	if from.Ledger == m.name && m.view.OnlyObserves(from.Key[:]) {
-		m.certifier.answerObserver(from.Key, message)
+		m.answerer.answerObserver(from.Key, message)
 		return
 	}
 	switch body := message.body.(type) {
@@ -85,11 +86,23 @@ func (m *Machine) Receive(now time.Time, from mesh.Peer, message *Message) {
 		m.intake.takeOffer(from, body)
 	case *nodepb.Pulse:
 		m.clock.takePulse(from, body)
+		m.proposer.takePulse(from, body)
 		m.fitness.takePulse(from, body)
 		m.intake.takePulse(from, body)
 	case *nodepb.Notice:
-		m.certifier.takeNotice(from, body)
+		m.takeNotice(from, body)
 	case *relaypb.Message:
 		m.carrier.takeRelayed(from, body, message.size+message.items*decodedItemBytes)
 	}
+}
+
+func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
+	if !bytes.Equal(notice.GetCut(), m.view.SignedCut) { // Its shares would look like another header of this validator's blocks.
+		return
+	}
+	m.judge.takeNotice(from, notice)
+	m.certifier.takeNotice(from, notice)
+	m.replay.noteAnswer(from.Key, min(notice.GetAnswered(), m.chain.height+Window+1))
+	m.answerer.takeNotice(from.Key, notice)
+	m.proposer.takeNotice(notice)
 }

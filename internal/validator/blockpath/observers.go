@@ -3,19 +3,8 @@ package blockpath
 import (
 	"slices"
 
-	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/validator/mesh"
-	"harbourline.example/calltree/internal/validator/nodepb"
 )
-
-// answerObserver handles all that an observer says. It may ask for certificates. It has no share, reading or request to give,
-// and a height that it asks for is no reason to expect a block.
-func (c *certifier) answerObserver(observer mesh.Key, message *Message) {
-	if notice, ok := message.body.(*nodepb.Notice); ok && notice.GetWanted() > 0 {
-		c.bill(2 * budget.Lookup)
-		c.answer(observer, notice.GetWanted())
-	}
-}
 
 // subscribers are those to whom the leader sends each certificate. An observer would otherwise ask every seat for it.
 func (c *certifier) subscribers() []mesh.Key {

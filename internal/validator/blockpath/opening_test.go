@@ -45,3 +45,35 @@ func TestASourceThatStopsCostsABlockAtMostOneMoreGap(t *testing.T) {
 	}
 	w.wantNoComplaint()
 }
+
+func TestALightLoadWaitsOnlyForARegularSource(t *testing.T) {
+	for every, want := range map[time.Duration]int{2 * leastGap: 50, 10 * leastGap: 100} {
+		w, before := newWorld(t), 0
+		w.cash.pause = 2 * leastGap
+		for range 2 {
+			before = len(w.fx.blocks)
+			for range time.Second / every {
+				w.cash.seat(0).submit("alice", "fx put")
+				w.fx.load(every, "put")
+			}
+		}
+		if blocks := len(w.fx.blocks) - before; blocks < want*9/10 || blocks > want*11/10 {
+			t.Errorf("with a delivery every %v, it made %d blocks in a second", every, blocks)
+		}
+	}
+}
+
+func TestALoneTreeDoesNotWaitForTheGap(t *testing.T) {
+	for _, contention := range []time.Duration{0, crowdedWait} {
+		w := newWorld(t)
+		if contention > 0 {
+			w.crowd(contention)
+			w.run(savedGaps * greatestGap * 2)
+		}
+		before := len(w.cash.blocks)
+		w.cross(time.Second)
+		if apart := w.cash.blocks[before+1].Seen.Sub(w.cash.blocks[before].Seen); apart >= leastGap*9/10 {
+			t.Errorf("with waits of %v for a core, its root's two blocks were %v apart", contention, apart)
+		}
+	}
+}

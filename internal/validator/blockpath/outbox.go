@@ -33,8 +33,9 @@ type outbox struct {
 	seats       []seat
 	leader      int // -1 until enough seats have named one
 	polled      time.Time
-	// askedWhoLeads is when all the seats were last asked that for the shortcut.
+	// askedWhoLeads is when some seats were last asked that for the shortcut, and asks counts those that were asked in turn.
 	askedWhoLeads time.Time
+	asks          int
 	// turn counts the offers of what is awaited, rounds all offers, and unanswered those since the last answer.
 	turn, rounds int
 	unanswered   int

@@ -17,7 +17,7 @@ import (
 //
 // Validators tell each other their contention when it has changed by much, and each takes the highest but f. That is the
 // slowest seat that a quorum needs, and f liars cannot move it. So all agree on the gap, and so do ledgers that
-// share their machines. A silent seat counts as one of the f, since a quorum then needs a slower one.
+// share their machines. A seat that is away counts as one of the f, since a quorum then needs a slower one.
 //
 // Every other wait in this package is a multiple of the gap and the round trip, so all of them stretch together.
 const (
@@ -33,8 +33,12 @@ const (
 	greatestWork = 100 * time.Millisecond
 	// leastPatience covers the hiccups of a healthy machine.
 	leastPatience = 100 * time.Millisecond
+	// rhythmSlack lets the least gap hold a rhythm of three hops on idle machines, which takes nearly twice that.
+	rhythmSlack = 4 * time.Millisecond
 	// A seat is silent once a quorum has gone on without it for silentAfter.
 	silentAfter = time.Second
+	// One that comes back still counts as away for steadyAfter, so that a seat which flaps does not make the pace swing.
+	steadyAfter = 5 * time.Second
 )
 
 // pace is what a validator has learned of how fast its ledger is. It only does sums, and knows nothing of the other parts.
@@ -43,7 +47,9 @@ type pace struct {
 	// stretches are the gaps that the seats' contention calls for, and stretch is the highest but f.
 	stretches [limits.MostSeats]time.Duration
 	stretch   time.Duration
-	silent    [limits.MostSeats]bool
+	// silentAt is when each seat was last found silent, and away says which are left out for that.
+	silentAt [limits.MostSeats]time.Time
+	away     [limits.MostSeats]bool
 	// reported is unset when some validator may not have heard this one's contention.
 	reported bool
 	// effort is a moving average of the time that this validator takes over a block.
@@ -71,11 +77,14 @@ func (p *pace) longestGap() time.Duration {
 	return 2 * p.gap()
 }
 
+// longestLightGap is the same under a light load, where a further block saves few trees any time.
+func (p *pace) longestLightGap() time.Duration { return max(p.longestGap(), 2*p.leastGap+rhythmSlack) }
+
 // spacing spreads a distant leader's open slots over the round trip. It would otherwise use them all at once, and then wait.
 func (p *pace) spacing() time.Duration { return p.trip / order.BlocksPerTrip }
 
 // spare reports whether the validators have cores to spare, which are then spent on shorter waits.
-func (p *pace) spare() bool { return p.stretch < min(2*p.leastGap, greatestGap) }
+func (p *pace) spare() bool { return p.usualStretch() < min(2*p.leastGap, greatestGap) }
 
 func (p *pace) usualStretch() time.Duration { return max(p.stretch, p.leastGap) }
 
@@ -135,18 +144,38 @@ func (p *pace) takeContention(set *wire.ValidatorSet, seat int, contention uint3
 }
 
 // takeSilences takes how long ago each seat was heard. Only distant validators all hear each other, and so can agree on that.
-func (p *pace) takeSilences(set *wire.ValidatorSet, silences [limits.MostSeats]time.Duration) {
+func (p *pace) takeSilences(now time.Time, set *wire.ValidatorSet, silences [limits.MostSeats]time.Duration) {
 	usual := ofQuorum(set, silences)
-	for seat, silence := range silences {
-		p.silent[seat] = p.far() && silence-usual > silentAfter
+	var silent, unsteady [limits.MostSeats]bool
+	for seat, silence := range silences[:set.Seats()] {
+		silent[seat] = p.far() && silence-usual > silentAfter
+		if silent[seat] {
+			p.silentAt[seat] = now
+		}
+		unsteady[seat] = now.Sub(p.silentAt[seat]) < steadyAfter
+	}
+	p.away = unsteady
+	if count(unsteady[:]) > set.Faulty() { // The quorum needs some of those that have come back.
+		p.away = silent
 	}
 	p.chooseStretch(set)
 }
 
+func count(flags []bool) (set int) {
+	for _, flag := range flags {
+		if flag {
+			set++
+		}
+	}
+	return set
+}
+
 func (p *pace) chooseStretch(set *wire.ValidatorSet) {
 	stretches := p.stretches
-	for seat, reported := range stretches {
-		if reported == 0 || p.silent[seat] { // A machine is taken for a crowded one unless it says otherwise.
+	for seat, reported := range stretches[:set.Seats()] {
+		if p.away[seat] {
+			stretches[seat] = greatestStretch // At most f are.
+		} else if reported == 0 { // A machine is taken for a crowded one unless it says otherwise.
 			stretches[seat] = greatestGap
 		}
 	}

@@ -2,6 +2,7 @@ package blockpath
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,18 +55,38 @@ func TestDistantValidatorsPaceByACrowdedSeatOnlyWhileEveryQuorumNeedsIt(t *testi
 	w := newWorld(t)
 	w.delay = 10 * ms
 	w.cash.seat(4).contention = 3 * crowdedWait
-	for _, silent := range [][]int{nil, {6}, {5, 6}, nil} {
-		w.tamper = func(from, _ *validator, _ proto.Message) bool { return !slices.Contains(silent, from.seat) }
+	// Seats that have just come back may go again, so they make no difference for a while.
+	for step, c := range []struct {
+		silent []int
+		needed bool
+	}{{nil, false}, {[]int{6}, false}, {[]int{5, 6}, true}, {nil, true}, {nil, false}} {
+		w.tamper = func(from, _ *validator, _ proto.Message) bool { return !slices.Contains(c.silent, from.seat) }
 		w.cash.load(3*time.Second, "put")
-		want := leastGap
-		if len(silent) == 2 {
-			want = greatestGap
+		gap, stretch := leastGap, leastGap
+		if c.needed {
+			gap, stretch = greatestGap, leastGap+gapPerContention*3*crowdedWait
 		}
 		for seat := range 5 {
-			if gap := w.cash.seat(seat).pace.gap(); gap != want {
-				t.Errorf("with seats %v silent, seat %d has a gap of %v", silent, seat, gap)
+			if v := w.cash.seat(seat); v.Gap() != gap || v.Stretch() != stretch {
+				t.Errorf("at step %d, seat %d has a gap of %v and a stretch of %v", step, seat, v.Gap(), v.Stretch())
 			}
 		}
 	}
 	w.wantNoComplaint()
+}
+
+func TestALeaderIsNotBlamedForASlowSeatThatEveryQuorumNeedsWhileOthersAreSilent(t *testing.T) {
+	w := newWorld(t)
+	w.delay = 10 * ms
+	w.tamper = func(from, to *validator, _ proto.Message) bool { return from.seat < 5 && to.seat < 5 }
+	w.cash.seat(5).behind, w.cash.seat(6).behind = true, true
+	w.cash.load(2*time.Second, "put")
+	w.cash.seat(4).slow = 250 * ms
+	for range 100 {
+		w.cash.seat(0).submit("alice", "put")
+		w.run(200 * ms)
+	}
+	if strings.Contains(w.log.String(), uncertified) {
+		t.Error(&w.log)
+	}
 }

@@ -25,6 +25,9 @@ type arrival struct {
 	patient bool
 	// joined says that this validator made its certificate, for which the signers have paid.
 	joined bool
+	// summed is its shortcut, if that was without a check. spoiled says that the sum is false, which is no fault of the carrier's.
+	summed  *shortcut
+	spoiled bool
 
 	found findings
 	err   error
@@ -45,7 +48,7 @@ func (c *carrier) takeRelayed(from mesh.Peer, message *relaypb.Message, size int
 	p.out.noteWord(c.now, from.Key)
 	switch position := message.GetPosition(); {
 	case position != nil:
-		c.rollback.checkPosition(from, position, func() { c.takePosition(from, p, position) })
+		c.rollback.checkPosition(from, p, position, func() { c.takePosition(from, p, position) })
 	case message.GetShare() != nil:
 		c.takeShortcut(p, message.GetShare(), a)
 	case a.Delivery != nil:
@@ -106,7 +109,7 @@ func (c *carrier) takeArrivals(proposing bool) (streams []*streamCheck) {
 	for _, p := range c.peers {
 		if in := &p.in; c.mustCheck(p, proposing) {
 			streams = append(streams, &streamCheck{
-				peer: p, arrivals: p.arrivals, validators: in.validators, format: c.view.Format,
+				peer: p, arrivals: p.arrivals, validators: in.validators, view: c.view,
 				executed: standing{in.executed.Received, in.executed.Chain}, held: standing{in.held().sequence, in.chain()},
 			})
 			p.arrivals = nil
@@ -121,6 +124,10 @@ func (c *carrier) keepFindings(streams []*streamCheck) {
 		p := s.peer
 		for _, a := range s.arrivals {
 			c.Budget.Release(a.from.Key, a.size)
+			if a.spoiled {
+				p.shortcuts.takeBack(a, c.now)
+				continue
+			}
 			if a.joined && a.err == nil {
 				a.checks = 0
 			}
@@ -142,7 +149,7 @@ func (c *carrier) keepFindings(streams []*streamCheck) {
 				p.in.handOver(found.handovers, found.validators)
 			}
 			if len(found.batches) > 0 && p.in.held().epoch == epoch {
-				p.in.extend(found.after, found.batches, evidence{a.GetCertificate(), a.GetHead(), a.GetLater()})
+				p.in.extend(found.after, found.batches, found.evidence)
 			}
 			news := p.in.held() != before
 			c.answerCarrier(p, a, found.gap || news && len(a.GetLater()) > 0)
@@ -212,7 +219,7 @@ func (c *carrier) takeDeliveries(limit int) (deliveries []*wire.Delivery, ends m
 	room := min(c.links.room, limit*3/4)
 	first := min(1, len(c.peers))
 	for _, p := range c.peers {
-		p.usualBytes = p.usualBytes * 7 / 8
+		p.supply.bytes = p.supply.bytes * 7 / 8
 	}
 	for n, p := range c.peers {
 		if room <= 0 || len(deliveries) == limits.Deliveries {
@@ -223,7 +230,7 @@ func (c *carrier) takeDeliveries(limit int) (deliveries []*wire.Delivery, ends m
 		if size := delivery.SizeVT() + framing; delivery != nil && size <= limit {
 			room, limit = room-size, limit-size
 			for _, batch := range delivery.GetBatches() {
-				p.usualBytes += len(batch) / 8
+				p.supply.bytes += len(batch) / 8
 			}
 			deliveries, ends[p], p.in.proposed = append(deliveries, delivery), end, end
 		}

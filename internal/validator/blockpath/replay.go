@@ -50,16 +50,12 @@ type replay struct {
 	fitness   *fitness
 	rollback  *rollback
 
-	// catchingUp is set from when the engine is found catching up until the first block after that.
-	catchingUp bool
 	// withheld are the rounds whose shares have not been released, oldest first.
 	withheld []*withheld
 	// answered is the height below which each peer has sent all the certificates that it had.
 	answered map[mesh.Key]uint64
 	// quorumAt is when a quorum had first answered, and askAt when to ask again.
 	quorumAt, askAt time.Time
-	// releasedAt is when shares were last let go. The wait for their certificates begins only then.
-	releasedAt time.Time
 	// lastReleased is the height of the last share that was let go after being withheld.
 	lastReleased uint64
 	// unrecorded has what is to follow each digest that is on its way to the disk, oldest first.
@@ -70,6 +66,16 @@ type withheld struct {
 	*round
 	Record
 	share *nodepb.Share
+}
+
+// takeShare sends this validator's share of an executed block on its way.
+func (p *replay) takeShare(r *round, b Block) {
+	if b.Signed.share != nil {
+		share := &nodepb.Share{Height: r.height, Digest: r.digest[:], Signature: b.Signed.share}
+		if !p.withhold(r, b.Record, share) {
+			p.release(r, share, b.Signed.reading)
+		}
+	}
 }
 
 // withhold takes charge of a round's share if the block may have been executed before, and reports whether it has.
@@ -112,6 +118,12 @@ func (p *replay) release(r *round, share *nodepb.Share, reading *wire.Reading) {
 	}
 }
 
+func (p *replay) releaseDoubted() {
+	for _, cleared := range p.rollback.clearDoubted() {
+		p.letGo(cleared.round, cleared.share, nil)
+	}
+}
+
 // letGo sends a round's share once it has been recorded.
 func (p *replay) letGo(r *round, share *nodepb.Share, reading *wire.Reading) {
 	send := func() {
@@ -119,7 +131,7 @@ func (p *replay) letGo(r *round, share *nodepb.Share, reading *wire.Reading) {
 		if r.height == p.lastReleased {
 			// The leader may not be known yet. To ask again at every block would use up this validator's budget with its peers.
 			p.certifier.showShares(&nodepb.Notice{})
-			p.releasedAt = p.now
+			p.certifier.noteRelease()
 		}
 	}
 	if r.anticipation != nil {
@@ -140,7 +152,8 @@ func (p *replay) checkReplay() {
 		heard, contradiction := p.heardPeers(w.round), p.contradiction(w)
 		if heard && contradiction == nil {
 			p.release(w.round, w.share, nil)
-			p.lastReleased, p.releasedAt = w.height, p.now
+			p.lastReleased = w.height
+			p.certifier.noteRelease()
 			continue
 		}
 		stay := unheardFor

@@ -3,16 +3,17 @@ package blockpath
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/internal/validator/throttle"
 )
 
 const (
@@ -33,6 +34,7 @@ type intake struct {
 	carrier *carrier
 
 	admission admission
+	allowance atomic.Pointer[throttle.Allowance]
 	// passAt is when requests may next be passed to the leader, and showAt when late ones may be shown to the other validators.
 	passAt, showAt time.Time
 	// early has each seat's last offer of decrees from a block that this validator has yet to execute.
@@ -54,10 +56,11 @@ func (t *intake) submit(requests []pool.Request) []bool {
 	for i, r := range requests {
 		before := t.pool.Len()
 		taken[i] = t.admits(r) && t.pool.Add(t.now, pool.Client, r) || t.pool.Has(r.Raw)
-		if t.pool.Len() > before {
+		if t.pool.Len() > before && !t.isResent(r) {
 			t.admission.take(r)
 		}
 	}
+	t.tellAllowance()
 	return taken
 }
 
@@ -67,10 +70,13 @@ func (t *intake) admits(r pool.Request) bool {
 		_, ok := t.parse(r.Kind, r.Raw, t.view)
 		return ok
 	}
-	if r.Kind == pool.Call && t.pool.DeliveredAfter(r.Raw, 0) {
-		t.admission.throttle.Refund(t.now)
-	}
-	return t.admission.hasRoom(t.now, r)
+	return t.isResent(r) || t.admission.hasRoom(t.now, r)
+}
+
+// isResent reports whether a recent block has had a call. A client that loses its validator sends all such calls again, and they
+// start no tree.
+func (t *intake) isResent(r pool.Request) bool {
+	return r.Kind == pool.Call && t.pool.DeliveredAfter(r.Raw, 0)
 }
 
 // passRequests gives the leader what a follower holds, once, and as fast as blocks take it. More would only wait there, and
@@ -205,8 +211,8 @@ func (t *intake) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed, 
 	switch kind {
 	case pool.Call:
 		call, err := view.Parsers().Call(t.Consortium, raw)
-		runs := t.TakesAll || rule.FitToRun.In(view.Format)
-		if err == nil && runs && keys.Consent(call.Signers[0], call.Call, call.Claims[0].Signature) == nil {
+		runs := err == nil && (t.TakesAll || view.CheckRuns(call.Id) == nil)
+		if runs && keys.Consent(call.Signers[0], call.Call, call.Claims[0].Signature) == nil {
 			name, c.Submitter, c.claims = call.Ledger, call.Signers[0], call.Claims
 		}
 	case pool.Query:

@@ -40,13 +40,15 @@ func (r *rotation) awaitsSeats() bool {
 	return rotation.Resizes() && !r.view.RotationHeld && (rotation.Newcomer == nil || r.newcomer != nil)
 }
 
-func (r *rotation) showReadiness() {
+// showsReadiness reports whether this seat should now show the others a reading.
+func (r *rotation) showsReadiness() bool {
 	z := &r.resize
 	if r.awaitsSeats() && r.seat >= 0 && r.caughtUp && r.due(z.shownAt.Add(showEvery)) {
 		z.shownAt = r.now
 		r.after(showEvery)
-		r.clock.report(r.otherSeats(), false)
+		return true
 	}
+	return false
 }
 
 // hearReadiness checks a seat's reading, unless it has lately checked another.
@@ -59,7 +61,7 @@ func (r *rotation) hearReadiness(seat int, from mesh.Peer, reading *wire.Reading
 	var genuine bool
 	began := r.view.ResizingFrom
 	r.bill(budget.Signature)
-	r.start(func() { genuine = r.Verifier.Signatures([]identity.Claim{r.clock.claimOf(reading)})[0] }, func() {
+	r.start(func() { genuine = r.Verifier.Signatures([]identity.Claim{r.claimOf(reading)})[0] }, func() {
 		if !genuine {
 			r.shun(from, errFalseReading)
 		} else if began == r.view.ResizingFrom {
@@ -106,6 +108,8 @@ func (m *Machine) reseat(before, after *wire.ValidatorSet) {
 	order.Reseat(m.judge.heardAt[:], before, after)
 	order.Reseat(m.fitness.handicaps[:], before, after)
 	order.Reseat(m.pace.stretches[:], before, after)
+	order.Reseat(m.pace.silentAt[:], before, after)
+	order.Reseat(m.pace.away[:], before, after)
 }
 
 // announceResize shows a peer the latest handovers at once, if the size has just changed. The seat that led may have gone to

@@ -22,10 +22,8 @@ var ErrRolledBack = errors.New("this ledger has been rolled back")
 // rollback watches for proof that the whole ledger has been put back.
 type rollback struct {
 	*core
-	judge     *judge
-	certifier *certifier
-	replay    *replay
-	carrier   *carrier
+	tenure *tenure
+	chain  *chain
 
 	timeline timeline
 	// held is the highest block that a witness has shown, and that this validator has yet to compute (held.go).
@@ -77,15 +75,15 @@ func (t timeline) excludes(header *wire.Header) bool {
 
 // checkPosition is checkRollback for all that a peer has shown. A rival handover comes first, since the certificates that follow
 // it look like forgeries.
-func (r *rollback) checkPosition(from mesh.Peer, position *relaypb.Position, goOn func()) {
-	r.checkRollback(from, position.GetRivalHandover(), func() {
-		r.checkRollback(from, cmp.Or(position.GetHandover(), position.GetLatest()), goOn)
+func (r *rollback) checkPosition(from mesh.Peer, p *peer, position *relaypb.Position, goOn func()) {
+	r.checkRollback(from, p, position.GetRivalHandover(), func() {
+		r.checkRollback(from, p, cmp.Or(position.GetHandover(), position.GetLatest()), goOn)
 	})
 }
 
 // checkRollback stops the machine if a peer shows a certificate of this ledger that is not in its history, and otherwise
-// goes on.
-func (r *rollback) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn func()) {
+// goes on. p is nil if the peer's ledger is not registered.
+func (r *rollback) checkRollback(from mesh.Peer, p *peer, latest *wire.Certificate, goOn func()) {
 	header, err := certify.ParseHeader(r.Consortium, r.name, latest.GetHeader())
 	var validators *wire.ValidatorSet
 	if err == nil {
@@ -98,7 +96,7 @@ func (r *rollback) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn 
 	prove := func() {
 		r.verifyShown(from, validators, latest, func() { r.fail(RolledBack(from.Ledger, header)) }, goOn)
 	}
-	switch p := r.carrier.peer(from.Ledger); {
+	switch {
 	case r.excludes(header), r.view.EndedOtherwise(header, latest.GetHeader()):
 		prove()
 	case (!r.current() || p == nil || !p.out.informed()) && header.GetHeight() > max(r.view.Height, r.held.GetHeight()):
@@ -108,7 +106,7 @@ func (r *rollback) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn 
 				goOn()
 			}
 		}, goOn)
-	case header.GetHeight() > r.certifier.first,
+	case header.GetHeight() > r.chain.first,
 		p != nil && p.compared == certify.HeaderDigest(latest.GetHeader()) && r.now.Sub(p.comparedAt) < compareEvery:
 		goOn()
 	default: // The timeline begins at this validator's start, and a lost batch may have reached the peer since then.
@@ -151,7 +149,7 @@ func RolledBack(witness string, seen *wire.Header) error {
 
 func (r *rollback) current() bool {
 	const standsStillAfter = 2*heartbeatEvery + time.Second
-	return r.caughtUp && !r.replay.catchingUp && r.now.Sub(r.judge.executedAt) < standsStillAfter
+	return r.caughtUp && !r.catchingUp && r.now.Sub(r.tenure.executedAt) < standsStillAfter
 }
 
 func (r *rollback) opened(logged uint64) { r.logged = &logged }

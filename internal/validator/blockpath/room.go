@@ -35,7 +35,7 @@ const steadyFor, inheritedFor = 4 * time.Second, 3 * longestSending
 // links is what a validator knows of how long blocks take to send.
 type links struct {
 	*core
-	judge *judge
+	tenure *tenure
 
 	// room is how many bytes of requests it would put in a block, and also how many of deliveries.
 	room int
@@ -202,7 +202,7 @@ func (l *links) followLinks(b Block, requests []pool.Request, in inputs) {
 	}
 	l.lowest[0] = min(l.lowest[0], l.steady)
 	l.executedAt = l.now
-	if l.judge.past(l.pace.settled()) { // The last leader's links may have been much faster.
+	if l.tenure.past(l.pace.settled()) { // The last leader's links may have been much faster.
 		l.ordered += len(b.Payload)
 	}
 	if len(l.warnings) == 0 {

@@ -157,15 +157,24 @@ func (r *round) join() (*join, error) {
 
 // run is part of a Task. One runs at a time, and nothing else touches a round's gathering.
 func (j *join) run(gather func(*wire.ValidatorSet, []byte) Gathering) {
-	r := j.round
+	for seat, share := range j.shares {
+		if share != nil && j.certificate == nil {
+			j.certificate = j.round.gathered(gather).Add(seat, share)
+		}
+	}
+}
+
+// sum is like run, but checks nothing. It reports whether the shares could be added up.
+func (j *join) sum(gather func(*wire.ValidatorSet, []byte) Gathering) bool {
+	j.certificate = j.round.gathered(gather).Sum(j.shares[:])
+	return j.certificate != nil
+}
+
+func (r *round) gathered(gather func(*wire.ValidatorSet, []byte) Gathering) Gathering {
 	if r.gathering == nil {
 		r.gathering = gather(r.set, r.header)
 	}
-	for seat, share := range j.shares {
-		if share != nil && j.certificate == nil {
-			j.certificate = r.gathering.Add(seat, share)
-		}
-	}
+	return r.gathering
 }
 
 func (j *join) finish() {

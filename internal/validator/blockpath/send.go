@@ -39,7 +39,6 @@ const (
 type carrier struct {
 	*core
 	links    *links
-	judge    *judge
 	rollback *rollback
 
 	peers []*peer // turned at each proposal, so that no source always comes last
@@ -66,8 +65,7 @@ type peer struct {
 	checkedAt uint64
 	// urgentSince is when the first delivery that a tree waits for came, since the last proposal. It is zero if none has.
 	urgentSince time.Time
-	// usualBytes is a moving average of the size of its batches in this validator's proposals.
-	usualBytes int
+	supply      supply
 	// compared is the digest of the last header of this ledger that it has shown, and that the archive did not contradict.
 	compared   identity.Digest
 	comparedAt time.Time

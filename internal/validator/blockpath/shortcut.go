@@ -21,7 +21,8 @@ import (
 // share, so a follower that had missed a change of leader would otherwise never find out.
 const leaderKnownFor = 2 * time.Second
 
-func (c *carrier) sendShortcuts(result *ledger.Result, share []byte) {
+// sendShortcuts leaves out a share that the certified batches have outpaced, unless it has a shorter way to go.
+func (c *carrier) sendShortcuts(result *ledger.Result, share []byte, outpaced bool) {
 	block, digest := certified{result, &wire.Certificate{Header: result.HeaderBytes}}, certify.HeaderDigest(result.HeaderBytes)
 	for _, p := range c.peers {
 		var own outbox
@@ -38,6 +39,9 @@ func (c *carrier) sendShortcuts(result *ledger.Result, share []byte) {
 			continue
 		}
 		to, message := keyOf(c.Validators(p.name), p.out.leader), &relaypb.Message{}
+		if outpaced && 2*c.RoundTrip(to) >= c.tripToLeader() {
+			continue
+		}
 		if c.leads() || c.outrunsLeader(to) {
 			own.acknowledged = own.batches[0].Sequence - 1
 			message = block.message(&peer{name: p.name, out: own}, &seat{})
@@ -53,17 +57,29 @@ func (c *carrier) sendShortcuts(result *ledger.Result, share []byte) {
 // leader is so far from the nearest quorum that the shares would have to wait for it.
 func (c *carrier) outrunsLeader(to mesh.Key) bool {
 	trip := c.RoundTrip(to)
-	return 0 < trip && trip < order.FarTrip && c.RoundTrip(keyOf(c.view.Validators, c.leader)) > c.pace.trip+order.FarTrip
+	return 0 < trip && trip < order.FarTrip && c.tripToLeader() > c.pace.trip+order.FarTrip
 }
 
+// askWhoLeads asks two seats in turn. It asks all of them if it knows of no leader, or once one of them has named another.
 func (c *carrier) askWhoLeads(p *peer) {
-	if c.now.Sub(p.out.askedWhoLeads) < leaderKnownFor {
+	o, destination := &p.out, c.Validators(p.name)
+	doubted := o.leader < 0 || slices.ContainsFunc(o.seats, func(s seat) bool { return s.backing })
+	var to []mesh.Key
+	switch {
+	case doubted && c.now.Sub(o.polled) >= leaderKnownFor:
+		o.polled, to = c.now, c.others(destination.GetValidators())
+	case c.now.Sub(o.askedWhoLeads) >= leaderKnownFor:
+		for range 2 {
+			o.asks++
+			to = append(to, keyOf(destination, (c.seat+o.asks)%destination.Seats()))
+		}
+	default:
 		return
 	}
-	p.out.askedWhoLeads = c.now
+	o.askedWhoLeads = c.now
 	position := c.position(p, false)
 	position.Offer = &relaypb.Progress{}
-	c.tell(p, position, c.others(c.Validators(p.name).GetValidators())...)
+	c.tell(p, position, to...)
 }
 
 // takeShortcut keeps a share, and the delivery that may have come with it. A follower does so too, since it may be about to lead.
@@ -88,7 +104,7 @@ func (c *carrier) followShortcuts(p *peer) {
 	}
 	for _, s := range p.shortcuts.open {
 		if s.certificate == nil {
-			c.joinShortcut(s)
+			c.joinShortcut(s, c.now.Before(p.shortcuts.carefulUntil))
 			continue
 		}
 		s.deliveries = slices.DeleteFunc(s.deliveries, func(a *arrival) bool {
@@ -96,14 +112,18 @@ func (c *carrier) followShortcuts(p *peer) {
 				return false
 			}
 			a.Certificate, a.at, a.joined = s.certificate, c.now, true
+			if s.summed {
+				a.summed = s
+			}
 			c.arrive(p, a)
 			return true
 		})
 	}
 }
 
-// joinShortcut does no work until a quorum has spoken, so liars alone can cause none.
-func (c *carrier) joinShortcut(s *shortcut) {
+// joinShortcut does no work until a quorum has spoken, so liars alone can cause none. It usually only adds the shares up. The
+// sum is then checked in one batch with the other deliveries of a block, which costs a fraction of a check by itself.
+func (c *carrier) joinShortcut(s *shortcut, careful bool) {
 	if s.joining || !s.news || s.header == nil {
 		return
 	}
@@ -116,9 +136,15 @@ func (c *carrier) joinShortcut(s *shortcut) {
 	for _, w := range s.words {
 		c.Budget.Charge(w.from, budget.Certificate/budget.Cost(s.set.Quorum()))
 	}
-	c.start(func() { j.run(c.Gather) }, func() {
+	summed := !careful && slices.ContainsFunc(s.deliveries, func(a *arrival) bool { return len(a.GetBatches()) > 0 })
+	c.start(func() {
+		summed = summed && j.sum(c.Gather)
+		if !summed {
+			j.run(c.Gather)
+		}
+	}, func() {
 		j.finish()
-		s.joining, s.failed = false, s.certificate == nil
+		s.joining, s.failed, s.summed = false, s.certificate == nil, summed
 	})
 }
 

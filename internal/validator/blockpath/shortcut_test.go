@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/relay/relaypb"
+	"harbourline.example/calltree/wire"
 )
 
 // Blocks come more often than once in a delay, so each shortcut overtakes the certified batches of the block before it.
@@ -80,6 +81,47 @@ func TestALargeDeliveryTakesTheShortcut(t *testing.T) {
 	if largest <= mesh.Shares.Limit() {
 		t.Errorf("the largest delivery had only %d bytes", largest)
 	}
+}
+
+func TestOnlyAFalseShareHasShortcutsCheckedOneByOne(t *testing.T) {
+	for name, lies := range map[string]bool{"all are honest": false, "one seat lies": true} {
+		t.Run(name, func(t *testing.T) {
+			w, alone := newWorld(t), 0
+			w.onlyShortcuts(func(from, to *validator, message *relaypb.Message) bool {
+				if !lies || from != w.cash.seat(1) {
+					return true
+				}
+				to.hearFrom(from, mesh.Relay, encode(&relaypb.Message{
+					Share: &relaypb.Share{Digest: message.GetShare().GetDigest(), Signature: []byte("false")},
+				}))
+				return false
+			})
+			mark := w.fx.seat(w.fx.leader)
+			gather := mark.Gather
+			mark.Gather = func(set *wire.ValidatorSet, header []byte) Gathering {
+				if set.GetLedger() == mark.name {
+					return gather(set, header)
+				}
+				return checkedAlone{gather(set, header), &alone}
+			}
+			for range 3 {
+				w.cross(time.Second)
+			}
+			if alone > 0 != lies || strings.Contains(w.log.String(), "does not check out") {
+				t.Errorf("%d shares were checked as they were joined\n%s", alone, &w.log)
+			}
+		})
+	}
+}
+
+type checkedAlone struct {
+	Gathering
+	shares *int
+}
+
+func (g checkedAlone) Add(seat int, share []byte) *wire.Certificate {
+	*g.shares++
+	return g.Gathering.Add(seat, share)
 }
 
 func TestALiarCannotSpoilTheShortcut(t *testing.T) {

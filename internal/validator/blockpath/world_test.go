@@ -148,7 +148,8 @@ func newWorldOf(t *testing.T, cashFormat, fxFormat uint32) *world {
 	w.cash.restart()
 	w.fx.restart()
 	w.run(100 * ms)
-	w.cross(time.Second) // Each side finds the other's leader.
+	w.fx.each(func(v *validator) { v.TakesAll = v.view.HoldsCallsBack() }) // As on the release of its format.
+	w.cross(time.Second)                                                   // Each side finds the other's leader.
 	w.settle()
 	return w
 }
@@ -521,4 +522,8 @@ func (g *gathering) Add(seat int, share []byte) *wire.Certificate {
 	}
 	g.w.checks++
 	return testbed.Certify(g.set, g.signers, g.header)
+}
+
+func (g *gathering) Sum(bySeat [][]byte) *wire.Certificate {
+	return testbed.Sum(g.set, g.header, bySeat)
 }

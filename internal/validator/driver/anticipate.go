@@ -126,7 +126,7 @@ func (d *Driver) anticipates() (worthwhile bool) {
 }
 
 func (d *Driver) signAhead(e *execution, before *ledger.View) error {
-	signed, err := d.path.machine.Sign(e.Result, before.Validators)
+	signed, err := d.sign(e.Result, before.Validators)
 	if err == nil {
 		d.step(func(now time.Time) { e.signed = d.path.machine.Anticipated(now, e.id, e.Result, signed) })
 	}

@@ -3,9 +3,9 @@
 // It makes every decision about what happens to a block, in which order and on which thread. Sockets and disks are behind
 // its Host, and threads and time behind a thread.Runtime, so the simulator runs this very code.
 //
-// The engine's thread executes each block (execute.go), which was decoded while it was being ordered (decode.go). The block
-// path has no thread of its own (path.go). One thread publishes the blocks as they are certified, and another writes
-// their checkpoints (publish.go).
+// The engine's thread executes each block (execute.go), which was decoded while it was being ordered (decode.go). A large one
+// is hashed, signed and passed on beside the next (seal.go). The block path has no thread of its own (path.go). One thread
+// publishes the blocks as they are certified, and another writes their checkpoints (publish.go).
 package driver
 
 import (
@@ -96,8 +96,10 @@ type Driver struct {
 	decoder decoder
 	view    atomic.Pointer[ledger.View]
 
-	aside     aside
-	following following
+	unreadable order.Unreadable
+	aside      aside
+	trouble    signerTrouble
+	following  following
 	// syncing has the syncs of handovers, for which later blocks need not wait.
 	syncing thread.Group
 
@@ -110,8 +112,7 @@ type Driver struct {
 	// logged is the last block that the engine's log had when it was opened. Any thread may read it.
 	logged atomic.Uint64
 
-	// sealing is the one block that may be being sealed behind the executor.
-	sealing  thread.Group
+	sealing  sealing
 	executed chan *Executed
 	// certified has room for a certificate for every block that may be executed without one.
 	certified   chan *wire.Certificate
@@ -152,7 +153,7 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	d.path.timer = d.runtime.AfterFunc(time.Hour, func() { d.stepAndWait(func(time.Time) { d.path.armed = time.Time{} }) })
 
 	engine := config.Order
-	engine.Consortium, engine.Key, engine.Runtime = d.config.Consortium, d.config.Keys.Node, d.runtime
+	engine.Consortium, engine.Key, engine.Runtime = d.config.Consortium, d.engineKey(), d.runtime
 	engine.Height, engine.Validators, engine.Application, engine.Pace = config.View.Height, config.View.Validators, d, d
 	engine.Recorded, engine.Anticipate, d.cautiousUntil = d.recorded, d.anticipate, config.CautiousUntil
 	engine.Cut = config.View.SignedCut

@@ -11,9 +11,6 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// sealBehind is the work from which a block is sealed beside the next one. A shorter one is not worth waking a thread for.
-const sealBehind = 5 * time.Millisecond
-
 // Executed is a block on its way to being certified.
 type Executed struct {
 	*ledger.Result
@@ -33,6 +30,8 @@ type Executed struct {
 	// heavy says that its State is at least heavyState, and rotating that it was saved for a step of a rotation.
 	heavy, rotating bool
 	captured        bool
+	// hadTurn says that it has been sealed, or is on its way to that, as when it is delivered after it was anticipated.
+	hadTurn bool
 }
 
 // holdsLedger reports whether no further block may be executed yet, because this one's state is still to be captured.
@@ -86,7 +85,7 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	seen := blockpath.Block{
 		Payload: ordered.Payload, Decoded: decoded.block, Result: done.Result, Record: d.recordOf(ordered), Behind: ordered.Behind,
 		ID: ordered.ID, Packed: ordered.Packed, Trip: ordered.Trip, Seen: decoded.seen, Began: began.Add(-e.took),
-		Work: done.Work, Contention: done.Contention, Proposer: ordered.Proposer,
+		Work: done.Work, Contention: done.Contention, Proposer: ordered.Proposer, Overtaken: ordered.Overtaken,
 		Effort: decoded.took + 2*ordered.Sync, // One sync is of the block, and one of its header's digest.
 	}
 	next := done.Header.GetNext()
@@ -137,28 +136,12 @@ func (d *Driver) secure(height uint64) error {
 	return d.host.SyncPublished()()
 }
 
-// sealInTurn hashes a block once those before it have been sealed, and then goes on with it.
-func (d *Driver) sealInTurn(done *Executed, then func() error) error {
-	d.sealing.Wait()
-	if done.Work < sealBehind || done.Sealed() || done.holdsLedger() || done.Header.GetNext() != nil {
-		done.Seal()
-		return then()
-	}
-	d.sealing.Go(func() {
-		done.Seal()
-		if err := then(); err != nil {
-			d.stop(err)
-		}
-	})
-	return nil
-}
-
 // passOn signs a final block, unless that has been done, and gives it to the block path.
 func (d *Driver) passOn(e *execution, seen blockpath.Block, signers *wire.ValidatorSet) (err error) {
 	if e.signed != nil {
 		seen.Signed = *e.signed
 	} else {
-		seen.Signed, err = d.path.machine.Sign(e.Result, signers)
+		seen.Signed, err = d.sign(e.Result, signers)
 	}
 	if err != nil {
 		return err

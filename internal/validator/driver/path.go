@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/internal/validator/throttle"
 	"harbourline.example/calltree/wire"
 )
 
@@ -56,6 +58,8 @@ func (d *Driver) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
 		d.engine.Receive(from.Key, message)
 	} else if decoded := blockpath.Decode(channel, message); decoded != nil {
 		d.stepAndWait(func(now time.Time) { d.path.machine.Receive(now, from, decoded) })
+	} else if channel != mesh.Detour {
+		d.unreadable.Note(d.config.Log, from.Key, fmt.Errorf("it is not a message of channel %d", channel))
 	}
 }
 
@@ -114,6 +118,14 @@ func (d *Driver) NextBlock() (at time.Time, gap time.Duration) {
 	}
 	return time.UnixMicro(d.path.nextBlock.Load()), time.Duration(d.path.gap.Load())
 }
+
+// Report passes on a client's word on the calls that it keeps back.
+func (d *Driver) Report(backlogs []throttle.Backlog) {
+	d.Look(func(m *blockpath.Machine) { m.Report(d.runtime.Now(), backlogs) })
+}
+
+// Allowance returns how many undecided calls a submitter may have, or zero if that is not known.
+func (d *Driver) Allowance(submitter string) int { return d.path.machine.Allowance(submitter) }
 
 // Look reads the block path.
 func (d *Driver) Look(read func(*blockpath.Machine)) {

@@ -94,6 +94,9 @@ func (d *Driver) Stalled() string {
 	if !d.Signing() {
 		return "no block has been certified since it took its seat"
 	}
+	if d.Lead().Placing {
+		return "its ledger is new, and is still choosing a well placed leader"
+	}
 	var withholds bool
 	d.Look(func(m *blockpath.Machine) { withholds = m.Withholds() })
 	if withholds {

@@ -32,6 +32,12 @@ func Beside(keyFile string) string { return keyFile + ".mark" }
 // Unused marks a key that has just been made. Only such a key helps to found a ledger.
 func Unused(file string) error { return records{{owner: nobody}}.write(file) }
 
+// IsUnused reports whether a mark is still as Unused wrote it.
+func IsUnused(file string) bool {
+	kept, _ := read(file) // One that cannot be read stops the validator itself.
+	return len(kept) == 1 && kept[0].owner == nobody
+}
+
 // Finding is what a mark and a stamp show of a folder. All but Sound leave it stale.
 type Finding int
 

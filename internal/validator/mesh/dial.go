@@ -38,6 +38,8 @@ type linkState struct {
 	needed bool // something is waiting to be sent, or to be answered
 	cloned bool
 	queued uint64
+	// heard is when anything last arrived, and beckonedAt when another link last came back.
+	heard, beckonedAt time.Time
 }
 
 func (l *link) state() linkState {
@@ -48,6 +50,7 @@ func (l *link) state() linkState {
 		needed: l.current != nil || len(l.frames) > 0 || l.sounded,
 		cloned: l.last != nil && l.last.cloned,
 		queued: l.queued,
+		heard:  l.heard, beckonedAt: l.beckonedAt,
 	}
 }
 
@@ -64,8 +67,10 @@ func (m *Mesh) connect(l *link, pause time.Duration) {
 	atLeisure, wait, leisure, complained := soonest, firstRedialAfter, redialEvery, false
 	var patientAt time.Time
 	hangs, queued := false, uint64(0)
+	var knock knocker
 	start := func(release func()) {
-		hangs, queued = true, l.state().queued
+		knock.repeated.Store(hangs)
+		hangs, queued, knock.at = true, l.state().queued, time.Now()
 		connectWithin := l.connectWithin()
 		if time.Since(patientAt) >= greetingTimeout {
 			connectWithin, patientAt = greetingTimeout, time.Now()
@@ -73,7 +78,7 @@ func (m *Mesh) connect(l *link, pause time.Duration) {
 		soonest, atLeisure = time.Now().Add(redialEvery), time.Now().Add(greetingTimeout)
 		m.workers.Go(func() {
 			time.AfterFunc(leisurelyTurn, release)
-			err := m.dial(ctx, l, connectWithin)
+			err := m.dial(ctx, l, connectWithin, &knock)
 			release()
 			if err != nil {
 				select {
@@ -87,6 +92,9 @@ func (m *Mesh) connect(l *link, pause time.Duration) {
 		urgent, due := state.needed && (!hangs || state.queued > queued) || l.Ledger == m.ledger, atLeisure
 		if urgent {
 			due = soonest
+		}
+		if at, knocks := knock.next(l, state); hangs && knocks && at.Before(due) {
+			urgent, due = true, at
 		}
 		var later <-chan time.Time
 		var turn chan<- struct{}
@@ -132,7 +140,7 @@ func (l *link) connectWithin() time.Duration {
 	return max(redialEvery*9/10, 2*l.trips.usual)
 }
 
-func (m *Mesh) dial(ctx context.Context, l *link, connectWithin time.Duration) error {
+func (m *Mesh) dial(ctx context.Context, l *link, connectWithin time.Duration, knock *knocker) error {
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
 	known, began := l.lastToken(), time.Now()
@@ -145,6 +153,10 @@ func (m *Mesh) dial(ctx context.Context, l *link, connectWithin time.Duration) e
 	}
 	if err != nil {
 		return err
+	}
+	defer knock.greetings.Add(-1)
+	if knock.greetings.Add(1) == 1 && knock.repeated.Load() {
+		m.beckon()
 	}
 	c := m.asClient(raw, l.Key)
 	keep := context.AfterFunc(ctx, c.close)

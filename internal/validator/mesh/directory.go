@@ -72,7 +72,7 @@ func (d *directory) update(roster Roster) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	changed := !slices.EqualFunc(roster.Guests, d.roster.Guests, same) ||
-		!slices.EqualFunc(roster.Observers, d.roster.Observers, same)
+		!slices.EqualFunc(roster.Observers, d.roster.Observers, same) || !slices.Equal(roster.Expelled, d.roster.Expelled)
 	d.roster = roster
 	for _, set := range append([]*wire.ValidatorSet{roster.Validators}, roster.Peers...) {
 		ledger := set.GetLedger()
@@ -195,6 +195,18 @@ func (d *directory) handovers() []*wire.Certificate {
 	return d.roster.Handovers
 }
 
+// trading returns the newest sets of this ledger, and of the others that it has not expelled.
+func (d *directory) trading() (own *wire.ValidatorSet, others []*wire.ValidatorSet) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for _, peer := range d.roster.Peers {
+		if !slices.Contains(d.roster.Expelled, peer.GetLedger()) {
+			others = append(others, d.proven[peer.GetLedger()])
+		}
+	}
+	return d.proven[d.roster.Validators.GetLedger()], others
+}
+
 // Directory is what a Mesh knows of who is who. A simulation, whose links are not sockets, uses it by itself.
 type Directory struct{ known *directory }
 
@@ -216,6 +228,11 @@ func (d Directory) Validators(ledger string) *wire.ValidatorSet { return d.known
 
 // Handovers are those that this validator can show.
 func (d Directory) Handovers() []*wire.Certificate { return d.known.handovers() }
+
+// Trading returns the sets whose seats may relay for each other.
+func (d Directory) Trading() (own *wire.ValidatorSet, others []*wire.ValidatorSet) {
+	return d.known.trading()
+}
 
 // Lists reports whether there may be a link to a validator.
 func (d Directory) Lists(peer Peer) bool {

@@ -19,6 +19,9 @@ func (m *Mesh) Speaks(ledger string, peer Key) uint32 {
 	if l == nil {
 		return 0
 	}
+	if route := l.route.Load(); route != nil {
+		return route.Speaks
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.current == nil {

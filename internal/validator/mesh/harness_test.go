@@ -29,6 +29,18 @@ type network struct {
 	delay     time.Duration
 	// While swallowing, and for ever on a connection that has lost anything, nothing arrives.
 	swallowing bool
+	// drops, if it is set, does the same to some writes. A dial hangs if it would drop an empty one.
+	drops func(from, to string, bytes int) bool
+}
+
+// dialler is the network as one validator sees it.
+type dialler struct {
+	*network
+	name string
+}
+
+func (d dialler) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
+	return d.dial(ctx, d.name, address)
 }
 
 func newNetwork(t *testing.T) *network {
@@ -42,26 +54,38 @@ func (n *network) set(change func()) {
 }
 
 func (n *network) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
+	return n.dial(ctx, "", address)
+}
+
+func (n *network) dial(ctx context.Context, from, address string) (net.Conn, error) {
 	address = strings.TrimSuffix(address, ":1")
 	var l *listener
-	n.set(func() { l = n.listeners[address]; n.dials[address]++ })
+	var hangs bool
+	n.set(func() {
+		l, hangs = n.listeners[address], n.drops != nil && n.drops(from, address, 0)
+		n.dials[address]++
+	})
+	if hangs {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	if l == nil {
 		return nil, errors.New("connection refused")
 	}
-	dialler, near := net.Pipe()
+	dialled, near := net.Pipe()
 	far, accepted := net.Pipe()
-	go n.forward(near, far)
-	go n.forward(far, near)
+	go n.forward(near, far, from, address)
+	go n.forward(far, near, address, from)
 	select {
 	case l.conns <- accepted:
-		return dialler, nil
+		return dialled, nil
 	case <-l.closed:
 	case <-ctx.Done():
 	}
-	return nil, errors.Join(errors.New("connection refused"), dialler.Close(), accepted.Close())
+	return nil, errors.Join(errors.New("connection refused"), dialled.Close(), accepted.Close())
 }
 
-func (n *network) forward(from, to net.Conn) {
+func (n *network) forward(from, to net.Conn, sender, receiver string) {
 	type packet struct {
 		data []byte
 		due  time.Time
@@ -84,12 +108,14 @@ func (n *network) forward(from, to net.Conn) {
 		data := make([]byte, 32<<10)
 		size, err := from.Read(data)
 		if err != nil {
-			n.set(func() { hidden = n.swallowing })
+			n.set(func() { hidden = n.swallowing || n.drops != nil && n.drops(sender, receiver, 0) })
 			return
 		}
 		n.writes.Add(1)
 		var delay time.Duration
-		n.set(func() { broken, delay = broken || n.swallowing, n.delay })
+		n.set(func() {
+			broken, delay = broken || n.swallowing || n.drops != nil && n.drops(sender, receiver, size), n.delay
+		})
 		if !broken {
 			packets <- packet{data[:size], time.Now().Add(delay)}
 		}
@@ -183,7 +209,7 @@ func (n *network) start(config Config) *validator {
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	m.dialer = n
+	m.dialer = dialler{n, config.Name}
 	return run(n.t, m)
 }
 

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"harbourline.example/calltree/internal/validator/mesh/detour"
 )
 
 var errOverflow = errors.New("too much was queued for it")
@@ -21,16 +25,25 @@ const frameCost = 64
 // wait for the socket, or would take long to encrypt.
 type link struct {
 	entry
+	foreign   bool // it is to another ledger
 	mostBytes int
 	opened    time.Time
 	changed   chan struct{} // there may be a reason to dial, or to stop dialling
 	ended     context.Context
 	cancel    context.CancelFunc
 	logging   rate.Sometimes
+	// route is nil unless messages go by a detour.
+	route atomic.Pointer[detour.Route]
+	gauge
+	inbox
 
-	mu      sync.Mutex
-	frames  []frame
-	bytes   int
+	mu     sync.Mutex
+	frames []frame
+	bytes  int
+	// carried is how many of those bytes are packets of detours, which have room of their own.
+	carried int
+	// marks tell the age of the frames, while there is no sound connection.
+	marks   []mark
 	queued  uint64    // how many messages it has ever had
 	dueAt   time.Time // when the first of the messages that may wait must leave, or zero
 	due     *time.Timer
@@ -39,6 +52,14 @@ type link struct {
 	heard   time.Time
 	sounded bool // it is to be dialled at once, although nothing is queued
 	trips   trips
+	// beckonedAt is when another link last came back while this one was away.
+	beckonedAt time.Time
+}
+
+// mark says that the first so many frames were in the queue at a time.
+type mark struct {
+	frames int
+	at     time.Time
 }
 
 // session is a connection that both ends have chosen for a link. The link's lock guards what changes in it.
@@ -52,12 +73,14 @@ type session struct {
 	writing bool
 	behind  bool // something became due during the write
 	probe
+	path
 }
 
 func newLink(to entry, from string) *link {
 	l := &link{entry: to, mostBytes: queueBytes, changed: make(chan struct{}, 1), logging: rate.Sometimes{Interval: logEvery}}
-	l.opened = time.Now()
-	if to.Ledger != from {
+	l.opened, l.rerouting.Interval = time.Now(), logEvery
+	l.foreign = to.Ledger != from
+	if l.foreign {
 		l.mostBytes = relayQueueBytes
 	}
 	l.due = time.AfterFunc(math.MaxInt64, l.flush)
@@ -85,8 +108,14 @@ func (l *link) signal() {
 func (l *link) push(message Message) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.bytes+len(message.Bytes) > l.mostBytes {
-		l.frames, l.bytes = nil, 0
+	if message.Channel == Detour {
+		if l.current == nil || l.current.speaks < detour.Format || l.carried > 2*MessageBytes {
+			l.sounded = l.current == nil
+			return l.sounded
+		}
+		l.carried += len(message.Bytes) + frameCost
+	} else if l.bytes-l.carried+len(message.Bytes) > l.mostBytes {
+		l.empty()
 		l.drop(l.current, errOverflow)
 	}
 	l.frames = append(l.frames, frame{message.Channel, message.Bytes})
@@ -99,6 +128,28 @@ func (l *link) push(message Message) bool {
 		l.flushWithin(message.Within)
 	}
 	return message.Within <= 0
+}
+
+// empty is called with the lock.
+func (l *link) empty() { l.frames, l.bytes, l.carried, l.marks = nil, 0, 0, nil }
+
+// shed forgets what has waited for longer than it takes to make a connection. A peer that comes back needs what is new, and
+// asks for the rest. The caller holds the lock.
+func (l *link) shed(now time.Time) {
+	for len(l.marks) > 0 && now.Sub(l.marks[0].at) >= staleAfter+dialTrips*l.trips.usual {
+		stale := l.marks[0].frames
+		for _, f := range l.frames[:stale] {
+			l.bytes -= len(f.message) + frameCost
+			if f.channel == Detour {
+				l.carried -= len(f.message) + frameCost
+			}
+		}
+		l.frames, l.marks = slices.Delete(l.frames, 0, stale), l.marks[1:]
+		l.sounded = l.sounded || stale > 0
+		for i := range l.marks {
+			l.marks[i].frames -= stale
+		}
+	}
 }
 
 // flushWithin is called with the lock.
@@ -179,15 +230,18 @@ func (l *link) written(s *session, spent []frame, err error) []frame {
 
 // take empties the queue, and returns no less than the bytes that the frames take. The caller holds the lock.
 func (l *link) take(s *session) (frames []frame, bytes int) {
-	s.addPing()
+	s.wantsPing = s.wantsPing || s.idle && len(l.frames) > 0
+	padded := l.addPing(s)
 	if len(l.frames) > 0 || s.pinging() {
 		l.expectAnswer(s)
 	}
-	frames, bytes = l.frames, l.bytes+len(s.control)*frameCost
+	s.idle, s.wrote = s.idle && !s.pinging(), true
+	frames, bytes = l.frames, l.bytes+len(s.control)*frameCost+padded
 	if len(s.control) > 0 {
 		frames = append(s.control, frames...)
 	}
-	l.frames, l.bytes = s.spare, 0
+	l.empty()
+	l.frames = s.spare
 	s.control, s.spare, s.behind = nil, nil, false
 	return frames, bytes
 }
@@ -206,6 +260,7 @@ func (l *link) discard() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.current == nil {
-		l.frames, l.bytes, l.sounded = nil, 0, false
+		l.empty()
+		l.sounded = false
 	}
 }

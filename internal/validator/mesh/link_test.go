@@ -121,6 +121,8 @@ func TestWhatIsDueSharesOneWriteAndLazyMessagesWaitForIt(t *testing.T) {
 
 func TestALinkThatIsUsedBothWaysNeedsNoPings(t *testing.T) {
 	eachWay(t, func(t *testing.T, n *network, first, second Config) {
+		set := first.Roster.Validators
+		set.Validators = set.Validators[:2] // Each would ask the other for a way to those that are absent.
 		a, b := n.start(first), n.start(second)
 		expect(t, b)
 		n.writes.Store(0)

@@ -4,6 +4,9 @@
 // both ways. Messages on it arrive in order. They are lost only when a link is reset: because it broke, fell silent or had
 // too much queued. Each fresh link within a ledger is reported.
 //
+// When a link stops answering or loses many packets, its messages go by way of other validators (package detour). A change of
+// way may lose messages too, and is reported as a fresh link.
+//
 // A peer is a ledger and a key together. What one ledger lists, at joining or in a handover, changes only the links to
 // that ledger, and such a link carries nothing until the other end has proved the key and named the ledger.
 //
@@ -32,6 +35,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/pin"
+	"harbourline.example/calltree/internal/validator/mesh/detour"
 	"harbourline.example/calltree/wire"
 )
 
@@ -55,6 +59,8 @@ const (
 	tripsLast            = 5 * time.Second
 	lengthenedAfter      = 300 * time.Millisecond // of pings that are all much slower, at which the earlier ones are forgotten
 	keepAliveAfter       = 2 * time.Minute        // of idleness, so that firewalls remember the connection
+	staleAfter           = 200 * time.Millisecond // and dialTrips, that a message waits for a connection that has been lost
+	dialTrips            = 4
 	firstRedialAfter     = 25 * time.Millisecond
 	redialEvery          = time.Second
 	leisurelyRedialEvery = 30 * time.Second
@@ -80,8 +86,11 @@ const (
 	Relay
 	channels
 
-	choice Channel = 254
-	pong   Channel = 255
+	// Detour is the mesh's own. A handler is shown only the packets that were refused, so that their sender pays for them.
+	Detour  Channel = 252
+	padding Channel = 253
+	choice  Channel = 254
+	pong    Channel = 255
 )
 
 func (c Channel) crossesLedgers() bool { return c == Relay }
@@ -95,6 +104,10 @@ func (c Channel) Limit() int {
 		return 512<<10 + limits.DecreeBytes
 	case Shares:
 		return 256 << 10
+	case Detour:
+		return MessageBytes + detour.Overhead
+	case padding:
+		return recordBytes
 	}
 	return 256
 }
@@ -176,6 +189,9 @@ type Mesh struct {
 	followers atomic.Int32 // that hold or await that lock
 	// seatless says that the newest proven set of this ledger lacks this validator.
 	seatless atomic.Bool
+	detours  detours
+	// byKey has the links that there were when the directory last changed.
+	byKey atomic.Pointer[map[Key][]*link]
 
 	mu    sync.RWMutex
 	links map[id]*link
@@ -212,6 +228,9 @@ func New(config Config) (*Mesh, error) {
 			return nil, err
 		}
 	}
+	if err = m.detours.open(m); err != nil {
+		return nil, err
+	}
 	m.Update(config.Roster)
 	return m, nil
 }
@@ -226,7 +245,10 @@ func (m *Mesh) Run(ctx context.Context, handler Handler) error {
 	}
 	m.mu.Unlock()
 
+	watching, stop := context.WithCancel(ctx)
+	m.workers.Go(func() { m.watch(watching) })
 	err := m.accept(ctx)
+	stop()
 
 	m.mu.Lock()
 	m.start = func(l *link) { l.end() }
@@ -258,6 +280,9 @@ func (m *Mesh) Update(roster Roster) {
 	}
 }
 
+// linksTo returns a key's links, one for each ledger that lists it.
+func (m *Mesh) linksTo(key Key) []*link { return (*m.byKey.Load())[key] }
+
 // Validators returns the newest proven set of a ledger, which may be ahead of the roster, or nil for a stranger.
 func (m *Mesh) Validators(ledger string) *wire.ValidatorSet {
 	return m.directory.newest(ledger)
@@ -281,9 +306,14 @@ func (m *Mesh) reconcile() {
 		_, listed := m.directory.find(who)
 		return !listed
 	})
+	byKey := map[Key][]*link{}
 	for _, e := range m.directory.all() {
-		m.open(e.id())
+		if l := m.open(e.id()); l != nil {
+			byKey[e.Key] = append(byKey[e.Key], l)
+		}
 	}
+	m.byKey.Store(&byKey)
+	m.detours.stale.Store(true)
 }
 
 // open returns the link to a validator, or nil if there can be none. The caller holds the lock.

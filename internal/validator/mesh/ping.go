@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/validator/mesh/detour"
 )
 
 // token is a number that cannot be guessed.
@@ -26,6 +27,10 @@ type probe struct {
 	wantsPing bool
 	nonce     []byte // of the ping that has yet to be answered
 	pingedAt  time.Time
+	paddedAt  time.Time
+	answered  bool // any ping has been
+	// idle says that nothing has arrived for a long time, so that the next write takes a ping with it.
+	idle bool
 
 	watch    *time.Timer
 	watching bool
@@ -37,13 +42,25 @@ type probe struct {
 
 func (p *probe) pinging() bool { return p.nonce != nil }
 
-func (s *session) addPing() {
+// padEvery is how often a ping within a ledger follows a full packet of padding, as the first on any connection does. A
+// link that drops only large packets, as a tunnel with a wrong MTU does, would otherwise seem well until it was needed.
+const padEvery = 5 * time.Second
+
+var zeros [recordBytes]byte
+
+// addPing returns the size of the padding. The caller holds the lock.
+func (l *link) addPing(s *session) (padded int) {
 	if s.wantsPing && !s.pinging() {
 		nonce := newToken()
 		s.nonce, s.pingedAt = nonce[:], time.Now()
+		if s.speaks >= detour.Format && (!s.answered || !l.foreign && s.pingedAt.Sub(s.paddedAt) >= padEvery) {
+			padded, s.paddedAt = min(s.socket.segmentBytes(), len(zeros)), s.pingedAt
+			s.control = append(s.control, frame{padding, zeros[:padded]})
+		}
 		s.control = append(s.control, frame{ping, s.nonce})
 	}
 	s.wantsPing = false
+	return padded
 }
 
 // expectAnswer notes a write. The caller holds the lock.
@@ -102,8 +119,11 @@ func (l *link) hear(s *session, f frame) error {
 		if !s.pinging() || !bytes.Equal(f.message, s.nonce) {
 			return errors.New("it has answered a ping that was not sent")
 		}
-		s.nonce = nil
+		s.nonce, s.answered = nil, true
 		l.trips.add(s.pingedAt, l.heard)
+		l.least.Store(int64(l.trips.recent[0].took))
+		l.usual.Store(int64(l.trips.usual))
+		l.freshUntil.Store(int64(s.pingedAt.Sub(l.opened) + pingAfter))
 		writes = !l.trips.slowSince.IsZero()
 		s.wantsPing = s.wantsPing || writes
 	}
@@ -112,16 +132,27 @@ func (l *link) hear(s *session, f frame) error {
 
 // roundTrip also sees to it that the next answer is fresh.
 func (l *link) roundTrip() (least, usual time.Duration) {
+	if !l.fresh.Load() {
+		l.refresh()
+	}
+	if route := l.route.Load(); route != nil {
+		return route.Trip, route.Trip
+	}
+	return time.Duration(l.least.Load()), time.Duration(l.usual.Load())
+}
+
+func (l *link) refresh() {
+	age := time.Since(l.opened)
+	if int64(age) < l.freshUntil.Load() {
+		return
+	}
+	l.freshUntil.Store(int64(age + pingAfter/10))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if s := l.current; s != nil && !s.wantsPing && !s.pinging() && time.Since(s.pingedAt) >= pingAfter {
 		s.wantsPing = true
 		l.flushWithin(pingWithin)
 	}
-	if len(l.trips.recent) > 0 {
-		least = l.trips.recent[0].took
-	}
-	return least, l.trips.usual
 }
 
 // trips sums up a link's round trips. One that is much slower than the least may be a busy moment or a longer route. To

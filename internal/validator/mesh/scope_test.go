@@ -47,7 +47,7 @@ func TestAnotherLedgerCannotHaveAServiceOnThisMachineDialled(t *testing.T) {
 		{"192.0.2.1:1", "cash", byNumber, true},
 	} {
 		m := meshAt(t, c.own)
-		err := m.dial(t.Context(), newLink(entry{Peer{Ledger: c.ledger}, c.address}, m.ledger), time.Minute)
+		err := m.dial(t.Context(), newLink(entry{Peer{Ledger: c.ledger}, c.address}, m.ledger), time.Minute, new(knocker))
 		if dialled := len(accepted) > 0; dialled != c.dialled || errors.Is(err, errTooLocal) == dialled {
 			t.Errorf("%+v: dialled is %v, with %v", c, dialled, err)
 		}

@@ -26,11 +26,18 @@ func (m *Mesh) Send(to Key, channel Channel, message []byte) {
 func (m *Mesh) SendAll(messages ...Message) {
 	due := make([]*link, 0, 16)
 	for _, message := range messages {
-		for _, e := range m.directory.listings(message.To) {
-			if e.Ledger != m.ledger && !message.Channel.crossesLedgers() {
+		for _, l := range m.linksTo(message.To) {
+			if l.foreign && !message.Channel.crossesLedgers() {
 				continue
 			}
-			if l := m.link(e.id()); l != nil && l.push(message) && !slices.Contains(due, l) {
+			l.used.Store(true)
+			if l.route.Load() != nil {
+				if relays, sent := m.detours.send(l, message); sent {
+					due = append(due, relays...)
+					continue
+				}
+			}
+			if l.push(message) && !slices.Contains(due, l) {
 				due = append(due, l)
 			}
 		}
@@ -49,23 +56,19 @@ func (m *Mesh) RoundTrip(peer Key) time.Duration {
 
 // RoundTrips also returns the usual round trip, which includes the waits at both ends. It rises at once and falls slowly.
 func (m *Mesh) RoundTrips(peer Key) (least, usual time.Duration) {
-	for _, e := range m.directory.listings(peer) {
-		if l := m.link(e.id()); l != nil && least == 0 {
+	for _, l := range m.linksTo(peer) {
+		if least == 0 {
 			least, usual = l.roundTrip()
 		}
 	}
 	return least, usual
 }
 
-// Heard returns when anything last arrived from a validator, or the zero time.
+// Heard returns when anything last arrived on the direct link from a validator, or the zero time.
 func (m *Mesh) Heard(peer Key) (last time.Time) {
-	for _, e := range m.directory.listings(peer) {
-		if l := m.link(e.id()); l != nil {
-			l.mu.Lock()
-			if l.heard.After(last) {
-				last = l.heard
-			}
-			l.mu.Unlock()
+	for _, l := range m.linksTo(peer) {
+		if heard := l.lastHeard(); heard.After(last) {
+			last = heard
 		}
 	}
 	return last

@@ -63,12 +63,13 @@ func (m *Mesh) adopt(l *link, c *conn, heard token) error {
 		s.control = []frame{{choice, s.token[:]}}
 	}
 	c.socket.link()
-	s.wantsPing = true
+	s.wantsPing, s.readAt = true, time.Now()
+	l.shed(s.readAt)
 	s.watch = time.AfterFunc(math.MaxInt64, func() { l.examine(s) })
 	s.watch.Stop()
 	l.drop(l.current, errReplaced)
 	before := l.last
-	l.current, l.last = s, s
+	l.current, l.last, l.sounded = s, s, false
 	l.signal()
 	m.workers.Go(func() {
 		defer close(s.read)
@@ -81,14 +82,13 @@ func (m *Mesh) adopt(l *link, c *conn, heard token) error {
 }
 
 func (m *Mesh) listen(l *link, s *session) error {
-	foreign := l.Ledger != m.ledger
-	if !foreign {
+	if !l.foreign {
 		m.handler.Connected(l.Key)
 	}
 	pings := rate.NewLimiter(pingsPerSecond, pingsPerSecond)
 	for {
 		f, err := s.frames.nextWithin(Channel.Limit)
-		if err == nil && f.channel == ping {
+		if err == nil && (f.channel == ping || f.channel == padding) {
 			err = pings.Wait(l.ended)
 		}
 		if err == nil {
@@ -97,13 +97,27 @@ func (m *Mesh) listen(l *link, s *session) error {
 		switch {
 		case err != nil:
 			return err
-		case f.channel == ping || f.channel == pong:
-		case f.channel >= channels || foreign && !f.channel.crossesLedgers():
+		case f.channel == ping || f.channel == pong || f.channel == padding:
+		case f.channel == Detour && m.detours.receive(l, f.message):
+		case f.channel != Detour && !l.carries(f.channel):
 			return fmt.Errorf("it may not use channel %d", f.channel)
 		default:
-			m.handler.Receive(l.Peer, f.channel, f.message)
+			s.held.Store(true)
+			m.handle(l, f)
+			s.held.Store(false)
 		}
 	}
+}
+
+func (l *link) carries(c Channel) bool {
+	return ping < c && c < channels && (!l.foreign || c.crossesLedgers())
+}
+
+// handle keeps what comes directly and what comes by a detour from overlapping.
+func (m *Mesh) handle(l *link, f frame) {
+	l.handling.Lock()
+	defer l.handling.Unlock()
+	m.handler.Receive(l.Peer, f.channel, f.message)
 }
 
 // finish reports the end of a session, unless another has followed it already.
@@ -118,8 +132,14 @@ func (m *Mesh) finish(l *link, s *session, err error) {
 	if s.cloned {
 		err = errors.New("it says that another process is using this validator's node key")
 	}
-	if l.Ledger == m.ledger && m.config.Lost != nil {
-		m.config.Lost(l.Key)
+	if l.route.Load() == nil {
+		m.reportLost(l)
 	}
 	l.logging.Do(func() { m.config.Log.Info("lost a link", "to", l.Name, "error", err) })
+}
+
+func (m *Mesh) reportLost(l *link) {
+	if !l.foreign && m.config.Lost != nil {
+		m.config.Lost(l.Key)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"harbourline.example/calltree/internal/validator/lobby"
@@ -41,7 +42,56 @@ func (s *socket) link() {
 		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveAfter})
 		if raw, err := tcp.SyscallConn(); err == nil {
 			s.direct = newDirect(raw)
+			resendAfter(raw, usualResend)
 		}
+	}
+}
+
+// tcpState is what the system knows of a connection.
+type tcpState struct {
+	// sent and resent count packets of data. One that turned out to have arrived is not counted as resent.
+	sent, resent uint32
+	// unacknowledged says that some are under way. They have timed out some times in a row, and next do so after timeout.
+	unacknowledged bool
+	timeouts       int
+	timeout, trip  time.Duration
+	segmentBytes   int
+}
+
+// state is zero if the system does not tell.
+func (s *socket) state() tcpState {
+	if s.direct == nil {
+		return tcpState{}
+	}
+	return readTCPState(s.direct.raw)
+}
+
+// The system's own 200 ms would be the time of several blocks. The usual wait is just above the 40 ms for which the other end may
+// hold an acknowledgement back. The one for a lossy link makes acknowledgements leave as soon, which costs packets.
+const usualResend, lossyResend = 50 * time.Millisecond, 10 * time.Millisecond
+
+func (s *socket) expectLoss(lossy bool) {
+	wait := usualResend
+	if lossy {
+		wait = lossyResend
+	}
+	if s.direct != nil {
+		resendAfter(s.direct.raw, wait)
+	}
+}
+
+// segmentBytes is how much fills one packet.
+func (s *socket) segmentBytes() int {
+	const ethernet = 1500
+	return max(s.state().segmentBytes, ethernet)
+}
+
+// abandon makes Close drop what the system has yet to deliver, which would otherwise arrive when the network is back.
+func (s *socket) abandon() {
+	if s.direct != nil {
+		_ = s.direct.raw.Control(func(fd uintptr) { // It fails only on a closed socket.
+			_ = syscall.SetsockoptLinger(int(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+		})
 	}
 }
 

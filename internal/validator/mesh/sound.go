@@ -73,11 +73,16 @@ func (m *Mesh) Hail(ledger string) (nearest time.Duration) {
 }
 
 func (l *link) sound() {
+	l.ask()
+	l.flush()
+}
+
+// ask has the next flush ping the link, or dial it.
+func (l *link) ask() {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	l.sounded = l.current == nil
 	if !l.sounded {
 		l.current.wantsPing = true
 	}
-	l.mu.Unlock()
-	l.flush()
 }

@@ -108,8 +108,12 @@ type Pulse struct {
 	Large uint32 `protobuf:"varint,5,opt,name=large,proto3" json:"large,omitempty"`
 	// How long the sender would hold each block up if it led. It is sent from format 7 on.
 	HandicapMs *uint32 `protobuf:"varint,20,opt,name=handicap_ms,json=handicapMs,proto3,oneof" json:"handicap_ms,omitempty"`
-	// The sender has just refused calls because the ledger is overloaded.
-	Sheds         bool `protobuf:"varint,21,opt,name=sheds,proto3" json:"sheds,omitempty"`
+	// How long the receiver's link to the sender holds each block up. It is sent to the leader, from format 7 on.
+	HeldUpMs uint32 `protobuf:"varint,400,opt,name=held_up_ms,json=heldUpMs,proto3" json:"held_up_ms,omitempty"`
+	// Calls have just had to wait for room at the sender.
+	Sheds bool `protobuf:"varint,21,opt,name=sheds,proto3" json:"sheds,omitempty"`
+	// With that: the oldest of them cannot be on time.
+	Overloaded    bool `protobuf:"varint,330,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,9 +190,23 @@ func (x *Pulse) GetHandicapMs() uint32 {
 	return 0
 }
 
+func (x *Pulse) GetHeldUpMs() uint32 {
+	if x != nil {
+		return x.HeldUpMs
+	}
+	return 0
+}
+
 func (x *Pulse) GetSheds() bool {
 	if x != nil {
 		return x.Sheds
+	}
+	return false
+}
+
+func (x *Pulse) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
 	}
 	return false
 }
@@ -1233,7 +1251,9 @@ type BackupReport struct {
 	// The last certificate of each epoch that the sender has read in its backup, even if that has not answered.
 	Ends []*wire.Certificate `protobuf:"bytes,212,rep,name=ends,proto3" json:"ends,omitempty"`
 	// The sender's own history has the block with which its backup ends.
-	Proved        bool `protobuf:"varint,213,opt,name=proved,proto3" json:"proved,omitempty"`
+	Proved bool `protobuf:"varint,213,opt,name=proved,proto3" json:"proved,omitempty"`
+	// The sender has been shown a block that its ledger has lost, and is about to stop.
+	Stopping      bool `protobuf:"varint,450,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1327,6 +1347,13 @@ func (x *BackupReport) GetEnds() []*wire.Certificate {
 func (x *BackupReport) GetProved() bool {
 	if x != nil {
 		return x.Proved
+	}
+	return false
+}
+
+func (x *BackupReport) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
 	}
 	return false
 }
@@ -1528,7 +1555,7 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05calls\x18\x02 \x03(\fR\x05calls\x12\x18\n" +
 	"\aqueries\x18\x03 \x03(\fR\aqueries\x12\x18\n" +
-	"\adecrees\x18\x04 \x03(\fR\adecrees\"\x95\x02\n" +
+	"\adecrees\x18\x04 \x03(\fR\adecrees\"\xd5\x02\n" +
 	"\x05Pulse\x12.\n" +
 	"\areading\x18\x01 \x01(\v2\x14.calltree.v1.ReadingR\areading\x12%\n" +
 	"\x0ewants_readings\x18\x02 \x01(\bR\rwantsReadings\x12\x1f\n" +
@@ -1539,8 +1566,13 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"contention\x88\x01\x01\x12\x14\n" +
 	"\x05large\x18\x05 \x01(\rR\x05large\x12$\n" +
 	"\vhandicap_ms\x18\x14 \x01(\rH\x01R\n" +
-	"handicapMs\x88\x01\x01\x12\x14\n" +
-	"\x05sheds\x18\x15 \x01(\bR\x05shedsB\r\n" +
+	"handicapMs\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"held_up_ms\x18\x90\x03 \x01(\rR\bheldUpMs\x12\x14\n" +
+	"\x05sheds\x18\x15 \x01(\bR\x05sheds\x12\x1f\n" +
+	"\n" +
+	"overloaded\x18\xca\x02 \x01(\bR\n" +
+	"overloadedB\r\n" +
 	"\v_contentionB\x0e\n" +
 	"\f_handicap_ms\"\xd8\x02\n" +
 	"\x06Notice\x12/\n" +
@@ -1619,7 +1651,7 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\thandovers\x18\x04 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12\x1b\n" +
 	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x126\n" +
 	"\x06backup\x18\x06 \x01(\v2\x1e.calltree.node.v1.BackupReportR\x06backup\x12/\n" +
-	"\x05shown\x18\x82\x01 \x03(\v2\x18.calltree.v1.CertificateR\x05shown\"\xd5\x02\n" +
+	"\x05shown\x18\x82\x01 \x03(\v2\x18.calltree.v1.CertificateR\x05shown\"\xf2\x02\n" +
 	"\fBackupReport\x12\x1a\n" +
 	"\breadable\x18\x01 \x01(\bR\breadable\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\bR\banswered\x12,\n" +
@@ -1629,7 +1661,8 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\thandovers\x18\xd2\x01 \x01(\v2\x1a.calltree.v1.HandoverMarksR\thandovers\x12.\n" +
 	"\x05known\x18\xd3\x01 \x01(\v2\x17.calltree.node.v1.KnownR\x05known\x12-\n" +
 	"\x04ends\x18\xd4\x01 \x03(\v2\x18.calltree.v1.CertificateR\x04ends\x12\x17\n" +
-	"\x06proved\x18\xd5\x01 \x01(\bR\x06proved\"E\n" +
+	"\x06proved\x18\xd5\x01 \x01(\bR\x06proved\x12\x1b\n" +
+	"\bstopping\x18\xc2\x03 \x01(\bR\bstopping\"E\n" +
 	"\x05Known\x12<\n" +
 	"\fcertificates\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\fcertificates\"s\n" +
 	"\x03Run\x122\n" +

@@ -66,6 +66,8 @@ type Request struct {
 	// Submitter is the member whose share it uses. It is empty for a decree.
 	Submitter string
 	Raw       []byte
+	// Heeds is set for a call from a client that keeps to its allowance, and says what it keeps back.
+	Heeds bool
 }
 
 // Origin is the seat that forwarded a request, or Client. Each has its own allowance and queues, so that a lying validator that

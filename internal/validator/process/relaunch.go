@@ -11,5 +11,6 @@ func Relaunch() error {
 	if err != nil {
 		return err
 	}
+	ignoreSlack()
 	return syscall.Exec(program, os.Args, os.Environ())
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 	"sync"
 	"time"
 
@@ -37,12 +36,11 @@ func schedule(urgency Urgency) error {
 	wanted := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: nice, Runtime: uint64(timeSlice)}
 	for changed, seen := true, map[int]bool{}; changed; {
 		changed = false
-		threads, err := os.ReadDir("/proc/self/task")
+		threads, err := threadIDs()
 		if err != nil {
 			return err
 		}
-		for _, thread := range threads {
-			id, _ := strconv.Atoi(thread.Name())
+		for _, id := range threads {
 			if seen[id] {
 				continue
 			}

@@ -12,7 +12,7 @@ const heapShare = 0.6
 
 func suitSystem() error {
 	_, err := memlimit.Set(memlimit.WithRatio(heapShare))
-	return errors.Join(err, schedule(Following))
+	return errors.Join(err, schedule(Following), calmMonitor())
 }
 
 func memoryLimit() int64 {

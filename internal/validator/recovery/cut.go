@@ -47,6 +47,12 @@ func (r *Rebuilt) Revives(shown []*wire.Certificate) (kept uint64, revives bool)
 	return kept, kept < r.Reached().Height
 }
 
+// Chain returns the rebuilt ledger's handovers, and those that lead on from them. Of two that end an epoch, it takes the first.
+func (r *Rebuilt) Chain(shown []*wire.Certificate) []*wire.Certificate {
+	chain, _ := r.lineage.longest(shown)
+	return chain
+}
+
 // longest returns the chain of handovers that leads furthest, with those that it can follow of some others.
 func (l *lineage) longest(shown []*wire.Certificate) (chain []*wire.Certificate, last *wire.ValidatorSet) {
 	chain, last = slices.Clone(l.handovers), l.sets[len(l.sets)-1]

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -31,12 +32,16 @@ const (
 	Ahead                    // It is past the last block, and has none to compare.
 	Spent                    // It has other blocks from before one of this history's cuts, which has given them up.
 	Unproved                 // No source of this history has a block to compare it with.
-	Rival                    // It follows a cut that this history has neither entered nor superseded.
+	Rival                    // It follows a cut that this history has neither entered nor superseded, and has a rival to.
+	Recut                    // It follows such a cut, and this history has had none since the two parted.
 	Forked                   // It has another block since the last cut.
 )
 
 // IsApart reports whether it may be of a second history that no cut has given up.
 func (s Standing) IsApart() bool { return s >= Unproved }
+
+// NeedsCut reports whether members may hold answers of it that no cut of this history has voided.
+func (s Standing) NeedsCut() bool { return s >= Recut }
 
 // HistoryName is what operators call the history that ends where a source does. It is the same wherever that source is given.
 func (s *Source) HistoryName() string {
@@ -62,7 +67,9 @@ type Comparison struct {
 	last uint64
 	// proved says up to which height each source is known to have this history.
 	proved map[*Source]uint64
-	// beyond are the marks of the blocks past the last, from the first log or certificate that has each.
+	// next is a certificate of the block after the last, or nil. beyond are the marks of those past the last, from the first log
+	// that has each.
+	next   *wire.Certificate
 	beyond map[uint64][]byte
 	// marks and read are what has been fetched so far.
 	marks map[uint64][]byte
@@ -82,9 +89,7 @@ func (r *Rebuilt) Compare(shown []*wire.Certificate, superseded [][]byte) *Compa
 	for _, agreed := range r.agreeing {
 		c.proved[agreed.source] = agreed.Height
 	}
-	if next, err := anchor.Decode(r.looseCertificate(c.last + 1).GetHeader()); err == nil {
-		c.beyond[c.last+1] = traceOf(next.Header).mark
-	}
+	c.next = r.looseCertificate(c.last + 1)
 	return c
 }
 
@@ -164,8 +169,10 @@ func (c *Comparison) place(ctx context.Context, at place, holder *Source) Standi
 	switch {
 	case at.height == 0 || !isKnown && c.cuts.supersedes(at):
 		return Shared
-	case !isKnown:
+	case !isKnown && c.cuts.rivals(at):
 		return Rival
+	case !isKnown:
+		return Recut
 	case began > own:
 		return Ahead
 	}
@@ -175,9 +182,11 @@ func (c *Comparison) place(ctx context.Context, at place, holder *Source) Standi
 	}
 	theirs := at.digest
 	if height < at.height {
-		theirs = c.traceIn(ctx, holder, height).digest
+		theirs = c.digestBelow(ctx, holder, at, height)
 	}
 	switch ours := c.traceAt(ctx, height).digest; {
+	case ours == nil && theirs != nil && c.r.lineage.keptAnother(height, theirs):
+		return Spent
 	case theirs != nil && bytes.Equal(ours, theirs), isCut && (ours == nil || theirs == nil):
 		return Shared
 	case isCut:
@@ -222,7 +231,8 @@ func (c *Comparison) logForksAfter(ctx context.Context, log string, after uint64
 					c.beyond[block.Height] = theirs
 				}
 			}
-			after, forks = block.Height, ours != nil && !bytes.Equal(ours, theirs)
+			after = block.Height
+			forks = ours != nil && !bytes.Equal(ours, theirs) || after == c.last+1 && c.r.isOfAnother(c.next, block.Payload)
 			return !forks
 		})
 	}
@@ -285,33 +295,59 @@ func (c *Comparison) traceAt(ctx context.Context, height uint64) trace {
 	return trace{}
 }
 
-// traceIn returns that of a source's block at a height, if the source has a genuine certificate of it.
+// digestBelow returns that of a source's block below one of its places. Where this history has another block, it would not own
+// the certificate: one of its cuts may have given that up, or it may be of another epoch.
+func (c *Comparison) digestBelow(ctx context.Context, s *Source, at place, height uint64) []byte {
+	if own := c.traceIn(ctx, s, height).digest; own != nil {
+		return own
+	}
+	for certificate := range c.offers(ctx, s, height) {
+		header, err := anchor.Decode(certificate.GetHeader())
+		if err == nil && placeOf(header).sharesCut(at) && c.cuts.isGenuine(certificate, header) {
+			return traceOf(header.Header).digest
+		}
+	}
+	return nil
+}
+
+// traceIn returns that of a source's block at a height, if the source has a certificate of it that this history would own.
 func (c *Comparison) traceIn(ctx context.Context, s *Source, height uint64) trace {
-	if s == nil {
-		return trace{}
-	}
-	isOwn := func(certificate *wire.Certificate) bool {
-		return pointOf(certificate).Height == height && c.r.lineage.own(certificate, height) != nil
-	}
-	offered := append(slices.Clip(s.certificates), s.Latest)
-	for i := range s.history {
-		if held := &s.history[i]; held.First <= height && height < held.End {
-			all := c.certificatesIn(ctx, held)
-			offered = append(offered, all[min(height-held.First, uint64(len(all))):min(height-held.First+1, uint64(len(all)))]...)
+	for certificate := range c.offers(ctx, s, height) {
+		if header := c.r.lineage.own(certificate, height); header != nil {
+			return traceOf(header)
 		}
-	}
-	if s.storage != "" && !slices.ContainsFunc(offered, isOwn) {
-		for block, unread := range s.blocks(ctx, height-1, c.r.lineage.votersOf(c.r.lineage.epochs.At(height))) {
-			if unread == nil {
-				offered = append(offered, block.Certificate)
-			}
-			break
-		}
-	}
-	if i := slices.IndexFunc(offered, isOwn); i >= 0 {
-		return traceOf(c.r.lineage.own(offered[i], height))
 	}
 	return trace{}
+}
+
+// offers yields a source's certificates of a height, unchecked. It fetches that of a shipped log last.
+func (c *Comparison) offers(ctx context.Context, s *Source, height uint64) iter.Seq[*wire.Certificate] {
+	return func(yield func(*wire.Certificate) bool) {
+		if s == nil {
+			return
+		}
+		offered := append(slices.Clip(s.certificates), s.Latest)
+		for i := range s.history {
+			if held := &s.history[i]; held.First <= height && height < held.End {
+				all := c.certificatesIn(ctx, held)
+				offered = append(offered, all[min(height-held.First, uint64(len(all))):min(height-held.First+1, uint64(len(all)))]...)
+			}
+		}
+		for _, certificate := range offered {
+			if pointOf(certificate).Height == height && !yield(certificate) {
+				return
+			}
+		}
+		if s.storage == "" {
+			return
+		}
+		for block, unread := range s.blocks(ctx, height-1, c.r.lineage.votersOf(c.r.lineage.epochs.At(height))) {
+			if unread == nil && pointOf(block.Certificate).Height == height {
+				yield(block.Certificate)
+			}
+			return
+		}
+	}
 }
 
 func (c *Comparison) certificatesIn(ctx context.Context, held *segment) []*wire.Certificate {

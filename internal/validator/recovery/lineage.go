@@ -79,6 +79,16 @@ func (l *lineage) cutEpoch() (epoch uint64) {
 	return epoch
 }
 
+// keptAnother reports whether a cut has kept the blocks up to a height, and they have another running digest.
+func (l *lineage) keptAnother(height uint64, digest []byte) bool {
+	epoch := l.epochs.At(height + 1)
+	if epoch >= uint64(len(l.ends)) {
+		return false
+	}
+	end := anchor.End(l.known, int(epoch))
+	return end.Cut != nil && end.Height == height+1 && !ledger.CutKeeps(end.Header, digest)
+}
+
 // check shows the verifier some consecutive blocks' certificates together, which is cheaper. It remembers its verdicts.
 func (l *lineage) check(first uint64, certificates []*wire.Certificate) {
 	var claims []certify.Claim

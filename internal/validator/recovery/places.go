@@ -49,6 +49,10 @@ func placeOfState(view *ledger.View, digest []byte) place {
 	return place{view.Height, digest, view.Cuts, view.CutDigest}
 }
 
+func (p place) sharesCut(other place) bool {
+	return p.cuts == other.cuts && bytes.Equal(p.cut, other.cut)
+}
+
 // cutTree is a rebuilt ledger's handovers among all that have been shown.
 type cutTree struct {
 	*lineage
@@ -94,6 +98,21 @@ func (t *cutTree) find(at place) (began int, found bool) {
 }
 
 func (t *cutTree) supersedes(at place) bool { return hasKey(t.superseded, at.cut) }
+
+// rivals reports whether the rebuilt ledger has entered a cut of which a place's own latest cut knew nothing.
+func (t *cutTree) rivals(at place) bool {
+	epoch := t.cutEpoch()
+	if epoch == 0 {
+		return false
+	}
+	own := placeOf(t.known[epoch-1])
+	for encoded := range t.followed {
+		if end, _ := anchor.Decode([]byte(encoded)); end.Cut != nil && placeOf(end).sharesCut(at) {
+			return !hasKey(end.Cut.Earlier, own.cut)
+		}
+	}
+	return at.cuts <= own.cuts // A cut has a higher number than all that it knows of.
+}
 
 // isGenuine reports whether the validators of any history have signed a certificate.
 func (t *cutTree) isGenuine(certificate *wire.Certificate, header anchor.Header) bool {

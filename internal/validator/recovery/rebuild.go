@@ -184,6 +184,7 @@ func (r *Rebuilt) fault(source *Source, needed shipment.Point, err error) {
 }
 
 func (r *Rebuilt) weighFaults() {
+	defer func() { r.Faults = slices.DeleteFunc(r.Faults, func(f Fault) bool { return f.isMoot }) }()
 	reached := r.Reached()
 	if r.UpTo != 0 && reached.Height == r.UpTo {
 		return

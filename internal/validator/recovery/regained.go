@@ -22,7 +22,7 @@ func (r *Rebuilt) AddsHistory(own *Source, cold bool) bool {
 	return slices.ContainsFunc(rebuilt, func(s archive.Segment) bool {
 		first, end := max(s.First, from), min(s.End, last+1)
 		read := s.First >= rebuilt[max(len(rebuilt)-rereadSegments, 0)].First
-		return first < end && (!own.hasBlock(first, s, read) || !own.hasBlock(end-1, s, read))
+		return !own.hasBlocks(first, end, s, read)
 	})
 }
 
@@ -72,18 +72,24 @@ func (r *Rebuilt) isWhole(ctx context.Context, s segment) bool {
 	return flaw == nil
 }
 
-// hasBlock reports whether a folder has a block of a rebuilt segment. It goes by the names,
-// unless it may read a file that has other bounds.
-func (s *Source) hasBlock(height uint64, rebuilt archive.Segment, read bool) bool {
-	above := sort.Search(len(s.history), func(i int) bool { return s.history[i].First > height })
-	if above == 0 {
-		return false
+// hasBlocks reports whether a folder has those of a rebuilt segment from first to just below end, in however many files. It goes
+// by the names, unless it may read a file that has other bounds.
+func (s *Source) hasBlocks(first, end uint64, rebuilt archive.Segment, read bool) bool {
+	for first < end {
+		above := sort.Search(len(s.history), func(i int) bool { return s.history[i].First > first })
+		if above == 0 || s.history[above-1].unreadable {
+			return false
+		}
+		held := s.history[above-1]
+		next := held.End
+		if read && (held.First != rebuilt.First || held.End != rebuilt.End) {
+			contents, _ := os.ReadFile(held.ownPath) // What cannot be read is missing.
+			_, next = archive.Prefix(contents, held.First, end)
+		}
+		if next <= first {
+			return false
+		}
+		first = next
 	}
-	held := s.history[above-1]
-	if !read || held.First == rebuilt.First && held.End == rebuilt.End {
-		return height < held.End && !held.unreadable
-	}
-	contents, _ := os.ReadFile(held.ownPath) // What cannot be read is missing.
-	_, end := archive.Prefix(contents, held.First, height+1)
-	return end > height
+	return true
 }

@@ -25,21 +25,32 @@ const (
 	batchBlocks         = 16
 )
 
-// misfit names a payload at a height.
+// misfit names a payload at a height. If it is only one certificate that does not fit, it names that one's header too.
 type misfit struct {
 	height  uint64
 	payload [sha256.Size]byte
+	header  string
 }
 
 func isMisfit(err error) bool {
-	return errors.Is(err, errOtherHeader) || errors.Is(err, errBareHandover)
+	return errors.Is(err, errOtherHeader) || errors.Is(err, errOtherBlock) || errors.Is(err, errBareHandover)
 }
 
 func (r *Rebuilt) whyMisfit(height uint64, payload []byte) error {
 	if len(r.misfits) == 0 {
 		return nil
 	}
-	return r.misfits[misfit{height, sha256.Sum256(payload)}]
+	return r.misfits[misfit{height: height, payload: sha256.Sum256(payload)}]
+}
+
+func (r *Rebuilt) noteMisfit(height uint64, payload []byte, certificate *wire.Certificate, why error) {
+	found := misfit{height: height, payload: sha256.Sum256(payload)}
+	if errors.Is(why, errOtherBlock) {
+		found.header = string(certificate.Header)
+	}
+	if isMisfit(why) {
+		r.misfits[found] = why
+	}
 }
 
 // replayAround runs some work that replays blocks on the base. A false payload shows only once it has changed the state, so the
@@ -98,6 +109,9 @@ func (r *Rebuilt) replayRound(ctx context.Context, bare bool, failed map[*Source
 				needed = r.next()
 			}
 			r.fault(source, needed, flaw)
+			if errors.Is(flaw, errOtherHeader) {
+				_, r.Faults[len(r.Faults)-1].isMoot = r.Revives(r.Evidence)
+			}
 		}
 	}
 	return nil
@@ -136,7 +150,7 @@ func (r *Rebuilt) takeAnticipated(ctx context.Context, sources []*Source, height
 		digest := certify.HeaderDigest(certificate.GetHeader())
 		id = source.notarized.At(height)
 		passedOver := id != sources[0].notarized.At(height) && r.Settled == nil
-		fits := (wanted || certificate != nil) && !passedOver
+		fits := (wanted && r.looseCertificate(height) == nil || certificate != nil) && !passedOver
 		if certificate != nil && early.Signed != nil {
 			fits = bytes.Equal(digest[:], early.Signed)
 		}
@@ -214,10 +228,8 @@ func (r *Rebuilt) execute(
 				return false, nil, nil
 			}
 			ended, err := r.executeOne(block, certificate)
-			if isMisfit(err) {
-				r.misfits[misfit{height, sha256.Sum256(block.Payload)}] = err
-			}
 			if err != nil {
+				r.noteMisfit(height, block.Payload, certificate, err)
 				return false, nil, fmt.Errorf("executing block %d of %s on the checkpoint of %s: %w", height, source.Name, r.Base, err)
 			}
 			if ended {
@@ -250,12 +262,13 @@ func (r *Rebuilt) certificateOf(block *nodepb.CertifiedBlock, height uint64) (*w
 		}
 		return block.Certificate, nil
 	}
-	return r.looseCertificate(height), nil
+	return r.certificateFor(height, block.Payload), nil
 }
 
 var (
 	errOtherHeader = errors.New("it does not give the header that was certified, so one of the two is forged, or this binary has " +
 		"other contracts")
+	errOtherBlock    = errors.New("the certificate that was tried is of another block")
 	errBareHandover  = errors.New("it is a handover with no certificate, which nobody could follow")
 	errCannotExecute = errors.New("this binary cannot execute it")
 )
@@ -279,7 +292,10 @@ func (r *Rebuilt) executeOne(block prepared, certificate *wire.Certificate) (end
 		return false, errBareHandover
 	case certificate == nil:
 		certificate = &wire.Certificate{Header: result.HeaderBytes}
-	case !bytes.Equal(result.HeaderBytes, certificate.GetHeader()):
+	case bytes.Equal(result.HeaderBytes, certificate.GetHeader()):
+	case block.Certificate == nil && isOfOtherPayload(certificate, block.Payload, result.Header):
+		return false, errOtherBlock
+	default:
 		return false, errOtherHeader
 	}
 	if err := r.addToHistory(result, certificate); err != nil {

@@ -95,4 +95,6 @@ type Fault struct {
 	Costly bool
 	// needed is how far the others must reach in order to do so.
 	needed shipment.Point
+	// isMoot says that the source only differs from another in blocks that a cut has given up on both.
+	isMoot bool
 }

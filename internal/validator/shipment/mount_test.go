@@ -38,6 +38,21 @@ func TestAFirstStartShipsNothingToAMountPointThatNoTableLists(t *testing.T) {
 	b.settle()
 }
 
+func TestAFolderThatHasGoneWithItsDiskIsNotMadeAgain(t *testing.T) {
+	b := newLightBench(t)
+	b.settle()
+	b.check(os.Rename(b.root, filepath.Join(t.TempDir(), "disk")))
+	for range 2 {
+		b.grow(1)
+		for _, err := range []error{b.Finish(t.Context()), b.survey(t.Context()), b.moveToStorage(1, 2)} {
+			if _, found := os.Stat(b.root); err == nil || !errors.Is(found, os.ErrNotExist) {
+				t.Fatalf("it says %v, and looking for the folder gives %v", err, found)
+			}
+		}
+		b.restart()
+	}
+}
+
 func TestAMountPointThatWasMarkedByMistakeIsNotFilledLater(t *testing.T) {
 	b := newBench(t)
 	point := b.mount()

@@ -3,332 +3,162 @@ package throttle
 import (
 	"math"
 	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 const (
-	// timelyTree is how long trees take to be decided while load is being shed, unless the wires take longer. Sending a call and
-	// applying its commit take as long again, so nearly all are applied within a second.
-	timelyTree = 320 * time.Millisecond
-	// slack is how much longer trees may take before shedding begins.
-	slack = 600 * time.Millisecond
-	// Shedding ends once the calls that came within sheddingLasts of the last refusal have been decided.
-	// Clients that have been refused for long hold back for a while unasked, so after a drain that is drainedLasts.
-	sheddingLasts, drainedLasts = 1500 * time.Millisecond, 6 * time.Second
-	// A validator with no clients takes another to have begun shedding when the ledger nearly reaches both its limit and its
-	// promise, and to go on for as long as it nearly fills the limit.
-	nearly = 0.65
+	// timelyTree is how long trees take to be decided in an overload, if the wires allow. Sending a call and applying its commit
+	// take as long again, so nearly all are applied within a second. Nothing learnt makes it over longestTree times that.
+	timelyTree, longestTree = 320 * time.Millisecond, 3
+	// Before an overload, trees may take stretch times their usual time. They get hurry more of that as waits grow to
+	// limits.QueueFor, and more for the demand that is not met, up to mostPush times in all.
+	stretch, hurry, mostPush = 2, 0.5, 1.75
+	// In an overload, a root is sure to keep this share of the rate that it carried before.
+	keptShare = 0.6
+	// margin is how much faster than usual calls may come, and how much longer than usual their trees may take.
+	margin = 1.25
+	// A state must last for steady to be believed, and is over once nothing has shown it for as long. The quick and the slow
+	// averages reach back for half and for twice that time, and what is usual for lasting.
+	steady, lasting = time.Second, 10 * time.Second
 
-	// The promised rate is promiseMargin times the rate that has been fitting. A second's worth of it can be saved up, and it is
-	// good until longestStall's worth of decisions are outstanding.
-	promiseMargin = 1.25
-	longestStall  = 5 * time.Second
-	// Clients send their calls again once trees have waited stallAfter for a block, and the promise is not spent on those.
-	stallAfter = 600 * time.Millisecond
-	// A load fits while the undecided calls grow by less than levelGrowth of the rate.
-	levelGrowth = 0.1
-	// A promise that is not used fades by promiseFade each period.
-	promiseFade = 0.99
-	// The queue is drained once load has been shed for promiseLasts. Meanwhile the promise is leastPromise of the best rate.
-	promiseLasts = 5 * time.Second
-	leastPromise = 0.5
-	// It is drained again if, for drainAgainAfter, trees have stayed late or the rate has been under keptRate of the best.
-	drainAgainAfter = 10 * time.Second
-	keptRate        = 0.7
-	// A period with under this share of the usual decisions is part of a stall, which says nothing of the capacity.
-	stalled = 0.25
-	// A drain goes on while trees come to take under drained of the time that they took a tree earlier.
-	drained = 0.93
-	// After it, the promise is good while trees take up to headroom times as long as they did at best.
-	headroom = 1.1
-	// While trees are quicker than they need be, it is good for ever more calls, up to mostLeeway times the limit.
-	mostLeeway = 3
-	// The usual time of a tree rises by only this share of the difference in each period, so a load that creeps up teaches
-	// little.
-	usualRise = 0.01
-	// longMemory is the weight of the past in the long average of the rate.
-	longMemory = 0.96
-
-	// A ledger that has had time to spare must take a burst before it knows its own rate. So it takes at least leastBurst calls,
-	// or one for each placesPerBurst trees that its governance has made room for, and twice as many more for each second of
-	// distance.
-	leastBurst     = 2500
-	placesPerBurst = 23
-	// A ledger whose machines have been busy for settledAfter, with a level load of over idleCalls, is sure to take only
-	// busyBurst.
-	busyBurst = 192
-	idleCalls = 16
-	// The room that governance has made stops counting once trees have taken over slowTree of their time for settledAfter.
-	slowTree = 0.75
+	// A ledger with time to spare does not know how much it could carry. So it takes coldCalls, or one for each placesPerCold trees
+	// that its governance has made room for. Any ledger takes leastBurst, and one with only idleCalls has no load to learn from.
+	coldCalls, placesPerCold = 2500, 23
+	leastBurst, idleCalls    = 192, 16
 )
 
-// ceiling bounds the undecided calls of all submitters together.
+// ceiling bounds the undecided calls of all submitters together. The calls that do not fit wait in their clients, where they hold
+// no lock and can be refused at no cost.
 //
 // By Little's law, trees take a given time if the ledger has as many undecided as it decides in that time, wherever the
-// bottleneck is. So the limit is the rate of decisions multiplied by a time. That time has slack until a call is refused, so
-// that a load which levels off is left alone. From then on load is being shed, and the time is short enough for the calls that
-// are taken to be on time.
+// bottleneck is. So the limit is the rate of decisions multiplied by a time. While the oldest waiting call can still be on time,
+// that time is generous, since larger blocks carry more. Once it cannot, and more calls come than are decided, the root is
+// overloaded (overload.go), and the time is short enough for the calls that are taken to be prompt.
 //
-// Trees also become slow for reasons that refusals would not cure, such as a change of leader, a lost site or a slow disk on
-// another ledger. What tells those from overload is that no more calls are coming than before. So calls that come within the
-// rate that has been fitting are taken past the limit.
+// Roots that share a ledger cannot see each other's backlogs, but a queue there slows the trees of all. So each allows itself a
+// time that grows with its own backlog, and the one whose calls wait least is the first to yield.
 //
-// That promise is wrong if the ledger has lost capacity, which shows in trees that go on becoming slower (see climb). The ledger
-// then takes half of what it can until they stop becoming quicker. That drains the queue, and shows how long trees take without
-// one. From then on, the promise is good only while they take little longer than that.
+// Trees also become slow for reasons that holding calls back would not cure, such as a change of leader, a lost site or a slow
+// disk on another ledger. So calls that come at the usual rate are promised room past the limit.
 type ceiling struct {
-	limit float64
-	// The quick average of the rate of decisions follows a load that grows, and the slow one outlasts a stall. The
-	// long one outlasts several trees, however slow.
-	quickRate, slowRate, longRate float64
-	// undecided is as of the last judgement, and growth is by how many a second it has lately grown.
-	undecided, growth        float64
-	refusedAt, sheddingUntil time.Time
-	// shedFor is how long the present shedding has lasted, stalls apart.
-	shedFor time.Duration
-	// behind is a peak of the lag, which dips whenever a crowd of calls has just been decided.
-	lag    lag
-	behind time.Duration
-	climb  climb
-	drain  drain
-	// usualTree is how many seconds trees take while the load fits.
-	// taught counts the periods that it rests on.
-	usualTree, taught float64
-
-	// promised is a rate, saved is how many calls it now allows, and utmost is how many may be in flight even so.
-	promised, saved, utmost float64
-	savedAt                 time.Time
-	// bestRate is the highest since shedding began, or since the last drain.
-	bestRate float64
-
-	// busyFor grows while the machines are busy, and slowFor while trees are slow. Otherwise each shrinks as fast.
-	busyFor, slowFor time.Duration
+	load
+	overload
+	// Calls that come at the promised rate may pass limit, up to utmost.
+	limit, utmost, promised float64
+	// saved is how many calls the promise allows as of savedAt, and paced how many may begin together.
+	saved, paced       float64
+	savedAt, countedAt time.Time
+	// floor is the least that the limit is outside an overload. settled is from 0 to 1, and says how far it has come down.
+	floor, settled float64
+	// queued is set once more calls than usual have made trees slow, for as long as they come.
+	queued bool
 }
 
-// pass saves up the promise until a time.
+// pass saves up until a time. What falls due while there are no blocks is kept for when they come again.
 func (c *ceiling) pass(now time.Time) {
-	rate, most := c.promised, c.promised
-	if c.drain.lasts(now) {
-		rate = leastPromise * c.bestRate
-		most = rate * Period.Seconds()
+	save := func(saved *float64, rate float64, most time.Duration) {
+		*saved = max(*saved, min(*saved+rate*now.Sub(c.savedAt).Seconds(), rate*most.Seconds()))
 	}
-	c.saved, c.savedAt = min(c.saved+rate*now.Sub(c.savedAt).Seconds(), most+1), now
+	stall := now.Sub(c.countedAt)
+	save(&c.saved, c.promised, steady+min(stall, limits.QueueFor))
+	save(&c.paced, max(c.pace(), leastBurst/Period.Seconds()), min(max(stall, Period), steady))
+	c.savedAt = now
 }
 
-func (c *ceiling) spend(calls int) { c.saved = max(c.saved-float64(calls), 0) }
-
-// owes reports whether one more call is within the promise.
-func (c *ceiling) owes(undecided int) bool { return c.saved >= 1 && float64(undecided) < c.utmost }
-
-func (c *ceiling) sheds(now time.Time) bool { return now.Before(c.sheddingUntil) }
-
-func (c *ceiling) shed(now time.Time) {
-	if !c.sheds(now) {
-		c.shedFor, c.bestRate = 0, c.slowRate
-	}
-	c.refusedAt = now
-	c.prolong()
-}
-
-func (c *ceiling) eased(now time.Time) bool { return now.Sub(c.refusedAt) > sheddingLasts+c.behind }
-
-func (c *ceiling) prolong() {
-	c.sheddingUntil = c.refusedAt.Add(sheddingLasts + c.behind)
-	if c.drain.begun() {
-		c.sheddingUntil = c.refusedAt.Add(drainedLasts + c.behind)
+// pace returns how fast room is given out while calls wait.
+func (c *ceiling) pace() float64 {
+	switch {
+	case !c.overloaded():
+		return 2 * max(c.rate(), c.usualRate)
+	case c.far(): // A crowd would last as long as these trees, which is long enough to swing the rate and the limit with it.
+		return max(margin*c.limit/max(c.tree, c.wires), c.promised)
+	default:
+		return 2 * max(c.slow, c.usualRate)
 	}
 }
 
-// watch is for a validator with no clients. Clients that leave one which is shedding load must gain nothing by it.
-func (c *ceiling) watch(now time.Time, undecided int, told bool) {
-	if float64(undecided) > nearly*c.limit && (told || c.sheds(now) || c.climb.outrun() || c.saved <= (1-nearly)*c.promised) {
-		c.shed(now)
-	}
+func (c *ceiling) spend(calls int) {
+	c.saved, c.paced = max(c.saved-float64(calls), 0), max(c.paced-float64(calls), 0)
 }
 
-// renew makes room for the calls that clients send again when they lose their validator.
-func (c *ceiling) renew() {
-	if !c.sheds(c.savedAt) {
-		c.saved = max(c.saved, c.promised)
+// promises returns how many calls may be undecided by the promise, if so many are now.
+func (c *ceiling) promises(undecided int) float64 { return min(float64(undecided)+c.saved, c.utmost) }
+
+// most returns how many calls may be undecided, if so many are now. While some wait, the room is given out at a pace. Calls that
+// began together would otherwise travel in one crowd, end together, and make room for the next.
+func (c *ceiling) most(now time.Time, undecided int) float64 {
+	most := max(c.limit, c.promises(undecided))
+	if c.holds(now) {
+		return min(most, float64(undecided)+c.paced)
 	}
+	return most
+}
+
+func (c *ceiling) judge(now time.Time, p period, around Conditions) {
+	p = c.measure(p, around.Wires.Seconds())
+	c.watch(now, p, &c.load, !p.lone && float64(p.undecided) > margin*max(c.limit, c.promised*timelyTree.Seconds()))
+	rate := c.rate()
+	if c.holds(now) || c.overloaded() { // A limit that followed each crowd of decisions would let in a larger crowd.
+		rate = (rate + c.slow) / 2
+	}
+	prompt, distance := timelyTree.Seconds(), c.distance()
+	timely, longest := prompt+distance, longestTree*prompt+distance
+	tree := longest
+	if c.usualTree > 0 {
+		tree = min(max(timely, stretch*c.usualTree), longest)
+	}
+	c.settle(p, around)
+	// The floor is the same for every root, so it would give the small ones all that they ask of a ledger that they share.
+	c.queued = (c.surges() || c.holds(now) && now.Sub(c.heldSince) > steady) && (c.queued || float64(p.undecided) > rate*tree)
+	if c.queued {
+		c.floor = min(c.floor, max(c.demand*tree, leastBurst))
+	}
+	push := min((1+hurry*min(c.waited.Seconds()/limits.QueueFor.Seconds(), 1))*c.unmet(rate), mostPush)
+	if c.overloaded() {
+		tree = max(prompt+distance*push/margin, min(margin*c.usualTree, longest), c.ownTime(now, &c.load))
+		c.limit, c.promised = max(rate*tree, leastBurst), keptShare*c.carried
+		c.utmost, c.saved = c.promised*(timely+prompt), min(c.saved, c.promised*Period.Seconds())
+		return
+	}
+	if now.Sub(c.unknownAt) > steady {
+		c.learn(p, rate, longest, c.holds(now), float64(p.undecided) < c.limit)
+	}
+	if c.waited < 2*limits.QueueFor {
+		tree = min(tree*push, margin*longest)
+	} else { // The oldest are past hurrying, and must not make the newest late.
+		tree /= margin
+	}
+	c.limit, c.promised = max(rate*tree, c.floor), margin*c.usualRate
+	c.utmost = c.usualRate * (limits.QueueFor + 2*around.Wires).Seconds()
+}
+
+// settle moves the floor. Machines that are busy at their present rate have shown roughly what they can carry.
+func (c *ceiling) settle(p period, around Conditions) {
+	goal, far := 0.0, 1+4*c.wires // A distant ledger has more calls in flight before it knows its rate.
+	if c.overloaded() || around.Busy && c.taught > 0 {
+		goal = 1
+	}
+	c.settled = p.mean(c.settled, goal, time.Duration(far*float64(2*steady)))
+	if c.demand < idleCalls && p.undecided <= idleCalls {
+		c.settled = 0
+	}
+	cold := max(coldCalls, float64(around.Places)/placesPerCold)
+	c.floor = far * (cold + (leastBurst-cold)*c.settled)
 }
 
 // period is what happened between two judgements.
 type period struct {
-	length             time.Duration
-	decided, undecided int
+	length time.Duration
+	// offered counts the new calls, with those that were kept back.
+	offered, decided, undecided int
+	// flows is unset in a stall, which says nothing of the capacity.
+	flows bool
+	// lone is set if the calls are those of one submitter, which makes nobody else wait.
+	lone bool
 }
 
-func (c *ceiling) judge(now time.Time, p period, around Conditions) {
-	periods, rate := float64(p.length)/float64(Period), float64(p.decided)/p.length.Seconds()
-	c.quickRate = rate + (c.quickRate-rate)*math.Pow(memory, periods)
-	c.slowRate = rate + (c.slowRate-rate)*math.Pow(peakFade, min(periods, 2)) // A time with no blocks says little.
-	c.longRate = rate + (c.longRate-rate)*math.Pow(longMemory, min(periods, 2))
-	rate = max(c.quickRate, c.slowRate)
-	if c.sheds(now) { // A limit that followed each crowd of decisions would let in a larger crowd.
-		rate = (rate + c.slowRate) / 2
-	}
-
-	undecided := float64(p.undecided)
-	growth := (undecided - c.undecided) / p.length.Seconds()
-	c.growth, c.undecided = growth+(c.growth-growth)*math.Pow(memory, periods), undecided
-	timely := max(timelyTree, around.Wires)
-	lag := c.lag.follow(now, p)
-	c.behind = max(lag, time.Duration(float64(c.behind)*math.Pow(peakFade, periods)))
-	flowed := min(p.length, 2*Period)
-	if float64(p.decided) < stalled*c.slowRate*p.length.Seconds() || p.decided == 0 {
-		flowed = 0
-	}
-	c.climb.follow(flowed, lag, timely+slack, c.unexplained(timely))
-	if c.sheds(now.Add(-p.length)) {
-		c.prolong()
-	}
-	tree, level := timely.Seconds(), c.growth < levelGrowth*rate
-	switch {
-	case c.sheds(now):
-		tree = c.cut(now, flowed, lag, timely)
-		c.drain.ease(flowed, lag.Seconds(), tree)
-	case c.climb.outrun():
-		c.drain, tree = drain{}, tree+slack.Seconds()
-	default:
-		c.drain, tree = drain{}, max(tree, promiseMargin*c.usualTree, around.Distance.Seconds())+slack.Seconds()
-		if level {
-			c.learn(now, periods, undecided/max(rate, 1))
-		}
-	}
-	settled := settledAfter + 2*around.Distance
-	if busy := around.Busy && undecided > idleCalls; !busy || level { // Until a load has levelled off, its rate is not known.
-		c.busyFor = persist(c.busyFor, p.length, settled, busy)
-	}
-	c.slowFor = persist(c.slowFor, p.length, settled, undecided > max(slowTree*rate*tree, leastCalls))
-	burst, far := c.burst(around.Places, settled), 1+2*around.Distance.Seconds()
-	c.utmost = max(rate*(longestStall+around.Distance).Seconds(), leastBurst)
-	switch {
-	case c.drain.lasts(now):
-		burst = busyBurst
-	case c.drain.begun():
-		// By the present rate alone, the root with the least to spare would lose all of its rate to the others.
-		owed := math.Sqrt(max(rate, c.longRate) * min(c.promised, promiseMargin*c.bestRate))
-		if c.eased(now) { // The load may fit again, and one slow moment must not say otherwise.
-			owed *= 1.5
-		}
-		burst, c.utmost = busyBurst, max(headroom*c.drain.least.Seconds()*owed, c.drain.leeway*rate*tree)
-	case c.climb.outrun():
-		burst, c.utmost = min(burst*far, leastBurst), 0
-	case c.sheds(now) && c.shedFor > time.Second+2*around.Distance: // By now the rate is known.
-		burst = busyBurst * far
-	default:
-		burst *= far
-	}
-	c.limit = max(rate*tree, burst)
-}
-
-// unexplained is the lag past which there must be a queue.
-func (c *ceiling) unexplained(timely time.Duration) time.Duration {
-	return max(timely, time.Duration(c.usualTree*float64(time.Second))) + longestUnseen
-}
-
-// learn takes a time in which the load has fitted, and how many seconds its trees take.
-func (c *ceiling) learn(now time.Time, periods, tree float64) {
-	fitting := promiseMargin * (c.slowRate + c.quickRate) / 2
-	if now.Sub(c.refusedAt) < drainedLasts+c.behind { // It may be level only because clients are holding back.
-		fitting = min(fitting, c.promised)
-	}
-	c.promised = max(fitting, c.promised*math.Pow(promiseFade, periods))
-	if c.undecided <= idleCalls {
-		return
-	}
-	c.taught++
-	kept := 1 - max(usualRise, 1/c.taught)
-	if tree < c.usualTree {
-		kept = min(kept, peakFade)
-	}
-	c.usualTree = tree + (c.usualTree-tree)*math.Pow(kept, periods)
-}
-
-// cut takes a time in which load is being shed, and returns how many seconds trees may take.
-func (c *ceiling) cut(now time.Time, flowed, lag, timely time.Duration) float64 {
-	// A crowd of trees that end together passes for a rate that the ledger cannot keep up, and half of that would drain nothing.
-	c.shedFor, c.bestRate = c.shedFor+flowed, max(c.bestRate, min(c.slowRate, c.longRate))
-	c.promised = max(c.promised, leastPromise*c.bestRate)
-	due := c.climb.outrun() || c.shedFor > promiseLasts
-	if c.drain.begun() && !c.drain.lasts(now) {
-		doubted := c.drain.least > timely+slack && c.drain.helped() || c.behind > c.unexplained(timely) ||
-			c.slowRate < keptRate*c.bestRate
-		c.drain.doubtedFor = persist(c.drain.doubtedFor, flowed, drainAgainAfter, doubted && !c.eased(now))
-	}
-	if c.drain.begun() {
-		due = c.drain.doubtedFor > drainAgainAfter
-	}
-	if due && now.Sub(c.refusedAt) < 2*Period { // A load that has eased is left alone.
-		c.drain, c.bestRate = newDrain(now, c.behind), c.slowRate
-	}
-	if c.drain.begun() {
-		c.drain.follow(now, c.behind)
-		// A load that was on time before must fit again, but one that was late may have had a queue.
-		c.climb, c.usualTree = climb{}, min(c.usualTree, max(c.drain.least, timely+slack/4).Seconds())
-	}
-	if c.drain.lasts(now) && lag < timely && c.undecided < c.slowRate*timely.Seconds() { // There is nothing left to drain.
-		c.drain.until, c.drain.least, c.saved = now, min(c.drain.least, timely), c.promised
-	}
-	if c.drain.lasts(now) { // What was taken for usual may have been a queue.
-		return timely.Seconds()
-	}
-	return max(timely.Seconds(), promiseMargin*c.usualTree)
-}
-
-// drain finds how long trees take with no queue. The zero value has not begun.
-type drain struct {
-	until time.Time
-	// first is the lag when it began, least the lowest since, and mark the lag when it was last drawn out.
-	first, least, mark time.Duration
-	// doubtedFor grows while least seems to be wrong.
-	doubtedFor time.Duration
-	leeway     float64
-}
-
-func newDrain(now time.Time, lag time.Duration) drain {
-	return drain{until: now.Add(2*lag + Period), first: lag, least: lag, mark: lag}
-}
-
-func (d *drain) begun() bool              { return !d.until.IsZero() }
-func (d *drain) lasts(now time.Time) bool { return now.Before(d.until) }
-
-// helped reports whether much of the lag was a queue.
-func (d *drain) helped() bool { return d.least < d.first*2/3 }
-
-func (d *drain) follow(now time.Time, lag time.Duration) {
-	if !d.lasts(now) { // The quickest moment of a long time is quicker than trees can be kept.
-		d.least = min(d.least, lag*6/5)
-		return
-	}
-	d.least = min(d.least, lag)
-	if lag.Seconds() < drained*d.mark.Seconds() {
-		d.until, d.mark = now.Add(lag+2*Period), lag
-	}
-}
-
-// ease takes how many seconds trees take, and how many they may. The limit follows the rate, so it stays just above a load that
-// has come to fit again. Each slow moment would then refuse some calls, and so keep the shedding alive.
-func (d *drain) ease(passed time.Duration, lag, tree float64) {
-	d.leeway = min(max(d.leeway*math.Pow(tree/max(lag, tree/2), passed.Seconds()/(2*tree)), 1), mostLeeway)
-}
-
-// burst is how many calls are taken whatever the rate has been. A ledger that went on allowing for a rate which it cannot reach
-// would stay overloaded.
-func (c *ceiling) burst(places int, settled time.Duration) float64 {
-	switch {
-	case c.busyFor > settled:
-		return busyBurst
-	case c.slowFor > settled:
-		return leastBurst
-	}
-	return max(leastBurst, float64(places)/placesPerBurst)
-}
-
-// persist adds some time to how long a condition has held, or takes it away. One stall says little.
-func persist(held, passed, settled time.Duration, holds bool) time.Duration {
-	if holds {
-		return min(held+min(passed, settled/3), 2*settled)
-	}
-	return held - min(passed, held)
+// mean moves an average that reaches back over some time by the period's value.
+func (p period) mean(average, value float64, over time.Duration) float64 {
+	return value + (average-value)*math.Exp(-float64(p.length)/float64(over))
 }

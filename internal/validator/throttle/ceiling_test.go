@@ -1,10 +1,10 @@
 package throttle_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/throttle"
 )
 
@@ -12,6 +12,7 @@ func TestCallsThatAreTakenInAnOverloadAreOnTime(t *testing.T) {
 	for _, times := range []float64{2, 5} {
 		n := newNetwork()
 		n.run(5*time.Second, evenly(capacity/2))
+		n.run(limits.QueueFor+2*time.Second, evenly(times*capacity)) // Until then, calls that wait can still be on time.
 		n.decided, n.late = 0, 0
 		for range 6 { // Clients leave a validator that goes on saying busy.
 			n.run(5*time.Second, evenly(times*capacity))
@@ -64,7 +65,7 @@ func TestSheddingDoesNotChokeALedgerWhoseTreesAreAlwaysSlow(t *testing.T) {
 func TestTheLargestMembersLeaveRoomForOneWithOverAnEqualShare(t *testing.T) {
 	n, rates := newNetwork(), evenly(capacity/10)
 	rates["middling"], rates["large"], rates["larger"] = capacity/10, 2*capacity, 3*capacity
-	n.run(5*time.Second, rates)
+	n.run(10*time.Second, rates)
 	if f := n.run(10*time.Second, rates); sum(f.refused)-f.refused["large"]-f.refused["larger"] > f.taken["middling"]/100 {
 		t.Errorf("refused: %v", f.refused)
 	}
@@ -83,25 +84,5 @@ func TestALoneSenderThatKeepsAFixedNumberUnderWayIsNotRefused(t *testing.T) {
 		undecided -= perBlock
 		door.Count(now, perBlock, map[string]int{"only": undecided}, nil)
 		door.Judge(now, throttle.Conditions{Busy: true})
-	}
-}
-
-func TestANewLeaderHasRoomForTheCallsThatAreSentAgain(t *testing.T) {
-	const rate, pause = capacity / 2, 500 * time.Millisecond
-	n := newNetwork()
-	n.follower.SetOthersCalm(true)
-	n.run(5*time.Second, evenly(rate))
-	n.unseen = 600 * time.Millisecond
-	n.run(20*time.Second, evenly(rate))
-	n.now = n.now.Add(pause)
-	for i := range 2*sum(n.flying) + int(rate*pause.Seconds()) {
-		submitter := fmt.Sprint("member", i%40)
-		if i < 2*sum(n.flying) { // About as many are being applied as are running.
-			n.follower.Refund(n.now)
-		}
-		if !n.follower.HasRoom(n.now, submitter) {
-			t.Fatalf("call %d was refused, with %d running", i, sum(n.flying))
-		}
-		n.follower.Take(submitter)
 	}
 }

@@ -74,3 +74,10 @@ func (q *Queries) Take(member string) {
 		q.served[member] = true
 	}
 }
+
+// leavesRoom reports whether a member may add to its own part of a total that has a limit. The more that it has, the sooner it is
+// stopped, so the largest leave room for the rest. This is the dynamic threshold that the pool has for bytes.
+func leavesRoom(limit, own, total int) bool {
+	const reserve = 8
+	return reserve*(total-limit) < limit-own
+}

@@ -1,7 +1,8 @@
 // Package throttle decides how many undecided calls a validator lets each submitter have.
 //
 // Past what the validators can execute, more calls only make blocks larger and slower, until no call is on time. So a ledger
-// has no more calls in flight than it decides in the time that a tree should take (ceiling.go), and its submitters share those.
+// has no more calls in flight than it decides in the time that a tree should take (ceiling.go), and its submitters share those
+// (allowance.go).
 //
 // A flood must be stopped long before that, but a large customer must not. What tells them apart is that a load which
 // fits levels off, while a flood runs into any limit. So a dominant submitter is left alone until it is refused or trees
@@ -12,8 +13,11 @@
 package throttle
 
 import (
+	"maps"
 	"math"
 	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // Period is how often strain is judged.
@@ -35,7 +39,7 @@ const (
 	// A submitter dominates if it has this many times the calls of all the others together, and they have some.
 	dominance  = 2
 	otherCalls = 8
-	// A submitter that is alone makes nobody else wait here, so it may have loneCalls before shedding begins. That lets a file of
+	// A submitter that is alone makes nobody else wait here, so it may have loneCalls until it is overloaded. That lets a file of
 	// calls, which keeps a fixed number under way, run at the ledger's highest rate.
 	loneCalls = 4500
 	// A flood takes at least floodBlocks to send what it may have in flight. What another validator granted may be no
@@ -64,15 +68,17 @@ type Throttle struct {
 	granted           float64
 	fits              bool
 	judgedAt, unfitAt time.Time
-	// askedAt is when a call was last offered, and countedAt when the last block came.
-	askedAt, countedAt time.Time
-	// refusedAt is when a call last did not fit. othersCalm says that no other validator is refusing any.
-	// toldAt is when one last said that it is.
-	refusedAt, toldAt time.Time
-	othersCalm        bool
-	// Since the last judgement: the calls taken here and in blocks, and whether a dominant submitter was refused.
-	taken, ordered int
-	pressed        bool
+	// askedAt is when a call was last offered.
+	askedAt time.Time
+	// heldAt is when a call last had to wait for this validator itself.
+	heldAt time.Time
+	// filledAt is when each submitter last used its allowance, and hungryAt when it last wanted more.
+	filledAt, hungryAt map[string]time.Time
+	allowance          Allowance
+	allowedAt          time.Time
+	// Since the last judgement: the calls taken here, in blocks and kept back, and whether a dominant submitter was refused.
+	taken, ordered, kept int
+	pressed              bool
 
 	// calls are in flight, and fresh are those of them that were taken since the last block.
 	calls, fresh map[string]int
@@ -83,38 +89,55 @@ type Throttle struct {
 // New returns a Throttle that has seen no strain.
 func New() *Throttle {
 	return &Throttle{
-		all: ceiling{limit: leastBurst}, dominant: limit{calls: restingCalls},
+		all: ceiling{limit: coldCalls, floor: coldCalls}, dominant: limit{calls: restingCalls},
 		calls: map[string]int{}, fresh: map[string]int{}, fits: true,
+		filledAt: map[string]time.Time{}, hungryAt: map[string]time.Time{},
 	}
 }
 
 // Limit returns how many calls may be in flight before submitters are held to their shares.
 func (t *Throttle) Limit() int { return int(t.all.limit) }
 
-// Sheds reports whether this validator has just refused a call that did not fit.
-func (t *Throttle) Sheds(now time.Time) bool { return now.Sub(t.refusedAt) < sheddingLasts }
+// Pressure is what a validator knows of the calls that wait for room.
+type Pressure struct {
+	// Holds says that some have just had to wait, and Overloaded that the oldest cannot be on time.
+	Holds, Overloaded bool
+}
 
-// SetOthersCalm says whether it is known that no other validator sheds load. From the blocks alone, a load that has levelled off
-// looks like one that is being held there.
-func (t *Throttle) SetOthersCalm(calm bool) { t.othersCalm = calm }
+// Pressure speaks of this validator's own clients.
+func (t *Throttle) Pressure(now time.Time) Pressure {
+	holds := now.Sub(t.heldAt) < steady
+	return Pressure{holds, holds && t.all.overloaded()}
+}
 
-// OtherSheds takes another validator's word that it sheds load. That counts only while this one has no clients.
-func (t *Throttle) OtherSheds(now time.Time) { t.toldAt = now }
+// Hear takes the word of another validator, so that clients gain nothing by moving from that one to this. It counts only while
+// this one has no clients, or theirs are late too.
+func (t *Throttle) Hear(now time.Time, other Pressure) {
+	switch alone := now.Sub(t.askedAt) >= Period; {
+	case other.Overloaded && (alone || t.all.waited >= limits.QueueFor):
+		t.all.hold(now, limits.QueueFor)
+		t.all.unknownAt = now
+		if !t.all.overloaded() {
+			t.all.begin(now, &t.all.load)
+		}
+	case other.Holds && alone:
+		t.all.hold(now, 0)
+	}
+}
 
 // Count follows a block of some calls. It takes each submitter's undecided calls, and those that wait here for a block.
 func (t *Throttle) Count(now time.Time, ordered int, undecided, waiting map[string]int) {
-	t.ordered, t.countedAt = t.ordered+ordered, now
+	t.all.pass(now)
+	filled := maps.Clone(t.calls) // By now the clients have filled the room that the last block made, which shows who wants more.
+	t.ordered, t.all.countedAt = t.ordered+ordered, now
 	clear(t.calls)
 	clear(t.fresh)
 	t.total = 0
 	t.add(waiting)
-	t.all.pass(now)
 	t.all.spend(max(ordered+t.total-t.waiting, 0)) // These came through other validators.
 	t.waiting = t.total
 	t.add(undecided)
-	if now.Sub(t.askedAt) > Period && !t.othersCalm {
-		t.all.watch(now, t.total, now.Sub(t.toldAt) < sheddingLasts)
-	}
+	t.allow(now, filled)
 }
 
 func (t *Throttle) add(bySubmitter map[string]int) {
@@ -136,32 +159,79 @@ func (t *Throttle) Take(submitter string) {
 	t.all.spend(1)
 }
 
-// HasRoom reports whether a submitter may have one more call. One that has less than an equal share always may.
+// HasRoom reports whether a submitter may have one more call, from a client that does not say how long its calls wait.
 func (t *Throttle) HasRoom(now time.Time, submitter string) bool {
-	t.all.pass(now)
-	t.askedAt = now
-	if now.Sub(t.countedAt) > stallAfter && t.running() > 0 {
-		t.all.renew()
-	}
-	own := t.calls[submitter]
-	fits := own*len(t.calls) < t.Limit() || leavesRoom(t.Limit(), own, t.total) || t.all.owes(t.total)
-	fits = fits || t.others < otherCalls && t.total-own < otherCalls && own < loneCalls && !t.all.sheds(now)
+	fits, floods := t.weigh(now, submitter)
 	if !fits {
-		t.all.shed(now)
-		t.refusedAt = now
+		t.heldAt = now
+		t.all.bounce(now)
 	}
-	if t.others >= otherCalls && float64(own) >= dominance*max(t.others, t.accustomed) && (!fits || t.floods(submitter)) {
-		t.pressed = true
-		return false
-	}
-	return fits
+	return fits && !floods
 }
 
-// leavesRoom reports whether a member may add to its own part of a total that has a limit. The more that it has, the sooner it is
-// stopped, so the largest leave room for the rest. This is the dynamic threshold that the pool has for bytes.
-func leavesRoom(limit, own, total int) bool {
-	const reserve = 8
-	return reserve*(total-limit) < limit-own
+// HasRoomHeeded is HasRoom for a client that reports its Backlog.
+func (t *Throttle) HasRoomHeeded(now time.Time, submitter string) bool {
+	fits, floods := t.weigh(now, submitter)
+	if !fits {
+		t.heldAt = now
+		t.all.hold(now, 0)
+	}
+	return fits && !floods
+}
+
+// Backlog is a client's word on the calls of a submitter that it keeps back.
+type Backlog struct {
+	Submitter string
+	// Waited is how long the oldest has waited.
+	Waited time.Duration
+	// Kept is how many more calls were made than were sent, since the client last said.
+	Kept int
+}
+
+// Report takes a backlog. That is believed only of a submitter that has lately used its allowance, and concerns the root only if
+// that is not a flood's.
+func (t *Throttle) Report(now time.Time, backlog Backlog) {
+	own := t.calls[backlog.Submitter]
+	if 2*own >= t.allowance.Of(backlog.Submitter) {
+		t.askedAt, t.pressed = now, t.pressed || t.others >= otherCalls && float64(own) >= dominance*t.others
+	}
+	if 2*own >= t.allowance.each {
+		t.filledAt[backlog.Submitter] = now
+	}
+	if now.Sub(t.filledAt[backlog.Submitter]) < 2*steady {
+		t.askedAt, t.heldAt, t.hungryAt[backlog.Submitter], t.kept = now, now, now, t.kept+backlog.Kept
+		t.all.hold(now, backlog.Waited)
+	}
+}
+
+// weigh reports whether a call fits in the ledger, and whether it is part of a flood. It fits if its submitter has less than an
+// equal share of the limit or, while calls wait, of those in flight.
+func (t *Throttle) weigh(now time.Time, submitter string) (fits, floods bool) {
+	t.all.pass(now)
+	t.askedAt = now
+	if now.Sub(t.allowedAt) > Period/2 {
+		t.allow(now, maps.Clone(t.calls))
+	}
+	own, total := t.calls[submitter], float64(t.total)
+	most := t.all.most(now, t.total)
+	limit := min(most, t.all.limit)
+	room := max(most, margin*limit)                   // Clients may have sent some before their allowances fell.
+	if dominance*own < t.calls[t.allowance.largest] { // Those that have the most may have taken all that there was.
+		room = max(room, dominance*limit)
+	}
+	equal := float64(own * len(t.calls))
+	fits = equal < limit || t.isAlone(submitter) && own < loneCalls ||
+		own < Most(t.allowance.each) && (total+1 <= room || equal < total && t.all.holds(now))
+	floods = t.others >= otherCalls && float64(own) >= dominance*max(t.others, t.accustomed) && (!fits || t.floods(submitter))
+	t.pressed = t.pressed || floods
+	if !fits {
+		t.filledAt[submitter], t.hungryAt[submitter] = now, now
+	}
+	return fits, floods
+}
+
+func (t *Throttle) isAlone(submitter string) bool {
+	return t.others < otherCalls && t.total-t.calls[submitter] < otherCalls && !t.all.overloaded()
 }
 
 // floods reports whether a dominant submitter has had what it may. A flood's calls are also spread over the blocks, or
@@ -173,9 +243,9 @@ func (t *Throttle) floods(submitter string) bool {
 
 // Conditions are what a validator knows of its ledger besides the calls.
 type Conditions struct {
-	// Strain is how long a block takes to execute, and Distance the most that the measured round trips may make a tree take.
-	Strain, Distance time.Duration
-	// Wires is a little more than those round trips make a usual tree take.
+	// Strain is how long a block takes to execute.
+	Strain time.Duration
+	// Wires is a little more than the measured round trips make a usual tree take.
 	Wires time.Duration
 	// Busy says that the validators have no time to spare.
 	Busy bool
@@ -194,8 +264,12 @@ func (t *Throttle) Judge(now time.Time, around Conditions) {
 		largest = max(largest, count)
 	}
 	t.others = max(float64(t.total-largest), t.others*math.Pow(peakFade, periods))
-	t.all.judge(now, period{passed, max(t.ordered+t.judgedRunning-t.running(), 0), t.total}, around)
+	t.all.judge(now, period{
+		length: passed, offered: max(t.ordered+t.kept, 0), decided: max(t.ordered+t.judgedRunning-t.running(), 0), undecided: t.total,
+		lone: t.isAlone(t.allowance.largest) && t.total <= loneCalls,
+	}, around)
 	t.judgedRunning = t.running()
+	maps.DeleteFunc(t.filledAt, func(_ string, at time.Time) bool { return now.Sub(at) > 2*steady })
 	// Calls that came through other validators make trees seem slow, so a flood gains nothing by moving to this one.
 	if t.pressed || !t.brisk(t.taken, periods) {
 		t.unfitAt = now
@@ -213,7 +287,7 @@ func (t *Throttle) Judge(now time.Time, around Conditions) {
 		t.granted = t.dominant.usual
 		t.dominant.calls = min(t.dominant.calls, max(t.granted, leastCalls))
 	}
-	t.taken, t.ordered, t.pressed = 0, 0, false
+	t.taken, t.ordered, t.kept, t.pressed = 0, 0, 0, false
 }
 
 func (t *Throttle) running() int { return t.total - t.waiting }
@@ -225,15 +299,6 @@ func (t *Throttle) brisk(begun int, periods float64) bool {
 
 // NewLeader lets a large submitter bring what it was accustomed to from the validator that it has to leave.
 func (t *Throttle) NewLeader() { t.accustomed = max(t.accustomed, t.observed) }
-
-// Refund comes before a call that a recent block has had is offered again. A client that loses its validator sends all such calls
-// first, and they would otherwise leave no room for its new ones, though they start no tree.
-func (t *Throttle) Refund(now time.Time) {
-	t.all.pass(now)
-	if !t.all.sheds(now) {
-		t.all.saved = min(t.all.saved, t.all.promised) + 1
-	}
-}
 
 type limit struct {
 	calls float64

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/throttle"
 )
 
@@ -100,14 +101,15 @@ func (n *network) decide(ordered int) {
 		n.started, n.times = n.started[1:], n.times[1:]
 	}
 	n.throttle.Count(n.now, ordered, n.flying, nil)
+	n.follower.Hear(n.now, n.throttle.Pressure(n.now))
 	n.follower.Count(n.now, ordered, n.flying, nil)
 	if n.now.Sub(n.judgedAt) >= throttle.Period {
 		n.judgedAt = n.now
 		wires := n.wire * 6 / 5
 		n.throttle.Judge(n.now, throttle.Conditions{
-			Strain: n.gauge.Read(n.now), Distance: 2 * n.wire, Wires: wires, Places: n.places, Busy: n.busy,
+			Strain: n.gauge.Read(n.now), Wires: wires, Places: n.places, Busy: n.busy,
 		})
-		n.follower.Judge(n.now, throttle.Conditions{Distance: 2 * n.wire, Wires: wires, Busy: n.busy})
+		n.follower.Judge(n.now, throttle.Conditions{Wires: wires, Busy: n.busy})
 	}
 }
 
@@ -128,7 +130,7 @@ func sum(counts map[string]int) (total int) {
 
 func TestOverloadKeepsTheRateAndShortBlocksAndThenEnds(t *testing.T) {
 	n := newNetwork()
-	n.run(3*time.Second, evenly(3*capacity))
+	n.run(limits.QueueFor+3*time.Second, evenly(3*capacity))
 	during := n.run(20*time.Second, evenly(3*capacity))
 	if rate := float64(sum(during.taken)) / 20; rate < 0.8*capacity || during.longestBlock > 150*time.Millisecond {
 		t.Fatalf("%.0f calls a second of %.0f, in blocks of up to %v", rate, capacity, during.longestBlock)
@@ -143,6 +145,9 @@ func TestRoomForManyTreesIsNoLongerAssumedOnceTheLedgerIsOverloaded(t *testing.T
 	n := newNetwork()
 	n.places = 1 << 20
 	n.run(10*time.Second, evenly(3*capacity))
+	if early := n.run(5*time.Second, evenly(3*capacity)); early.longestBlock > 150*time.Millisecond {
+		t.Fatalf("blocks are still long after ten seconds: %v", early.longestBlock)
+	}
 	during := n.run(20*time.Second, evenly(3*capacity))
 	if rate := float64(sum(during.taken)) / 20; rate < 0.8*capacity || during.longestBlock > 150*time.Millisecond {
 		t.Fatalf("%.0f calls a second of %.0f, in blocks of up to %v", rate, capacity, during.longestBlock)

@@ -4,6 +4,7 @@ import { Discovery } from "./discovery.js";
 import { describe } from "./errors.js";
 import { endpointOf } from "./connection.js";
 import { hex } from "./format.js";
+import { Status } from "./gen/calltree/v1/call_pb.js";
 import type { Validator, ValidatorSet } from "./gen/calltree/v1/consortium_pb.js";
 import { type Item, Line, type Setback } from "./line.js";
 import { Observer } from "./observer.js";
@@ -93,7 +94,11 @@ export class Courier {
   ) {
     this.seen = new Seen(trust, ledger);
     this.#absence = new Absence(trust, ledger);
-    this.#backlog = new Backlog(ledger);
+    this.#backlog = new Backlog(ledger, (backlogs, starved) => {
+      const seat = this.#choose(new Set());
+      seat.line?.report(backlogs);
+      if (starved) this.#demote(seat);
+    });
     this.discovery = new Discovery(trust, ledger, seeds, () => this.#cutWatchers.forEach((stop) => stop()));
     if (observer !== undefined) this.observer = new Observer(trust, ledger, observer, this.discovery);
   }
@@ -101,6 +106,10 @@ export class Courier {
   /** The number of the ledger's latest accepted cut, or 0. */
   get cuts(): number {
     return this.trust.latestCut(this.ledger)?.number ?? 0;
+  }
+
+  allowance(submitter: string): number | undefined {
+    return this.#backlog.allowance(submitter);
   }
 
   /** Throws if the ledger has had a cut that has not been accepted. */
@@ -131,6 +140,7 @@ export class Courier {
     let unsentCheck: NodeJS.Timeout | undefined;
     let overdueMs = firstOverdueMs;
     let sends = 0;
+    let knownHeight: bigint | undefined;
     let mayHaveLeft = false;
     const began = performance.now();
     let trouble = "the ledger has not answered";
@@ -171,13 +181,17 @@ export class Courier {
           trouble = setback.broken;
           return moveOn(seat, pauseMs);
         }
-        const { code, reason, retryAfterMs } = setback.decline;
+        const { code, reason, retryAfterMs, height } = setback.decline;
         trouble = `${seat.validator.name} said: ${reason.slice(0, 1024)}`;
         if (code !== "invalid" && code !== "unauthorized") {
           place?.bounce();
           return moveOn(seat, Math.min(Math.max(sends * busyPauseMs, retryAfterMs), firstOverdueMs));
         }
         const denial = code === "unauthorized" && setback.decline.outOfScope ? "outOfScope" : code;
+        // The key may have been added by a block that this client has seen, and that this validator has yet to.
+        if (denial === "unauthorized" && height > 0n && height < (knownHeight ??= this.seen.height)) {
+          return moveOn(seat, busyPauseMs);
+        }
         if (deniers[denial].add(seat).size < witnesses) return moveOn(seat, pauseMs);
         if (!isCall) return fail(new CalltreeError("rejected", code, trouble, { ledger: this.ledger }));
         // Another key may have run the id, so this is no verdict on that.
@@ -220,6 +234,7 @@ export class Courier {
         if (overtaken?.() && stopAtCut()) return;
         const { leaf } = statement;
         const answer = settle(statement, leaf.case === "outcome" && this.heard.has(leaf.value, statement));
+        if (leaf.case === "outcome" && leaf.value.status === Status.COMMITTED) place?.leave();
         if (answer === undefined) return;
         for (const line of lines) line.settle(item);
         end();
@@ -304,6 +319,9 @@ export class Courier {
         this.#show(statement);
       },
       onLeader: (leader) => this.#follow(seat, leader),
+      onAllowances: (allowances) => {
+        if (this.#choose(new Set()) === seat) this.#backlog.allow(allowances);
+      },
       onBlock: (ageMs) => this.#backlog.sawBlock(ageMs),
       onBreak: (silent) => {
         seat.line = undefined;

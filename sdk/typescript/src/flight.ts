@@ -27,6 +27,8 @@ export interface Flight {
   until: "saved" | "applied";
   /** No attempt is begun after this, by `performance.now()`. */
   retryUntil: number;
+  /** It has no patience at all. */
+  once?: boolean;
   signal: AbortSignal;
   /** The id was made for this flight, so nobody else has signed an attempt of it. */
   newId?: boolean;
@@ -78,7 +80,7 @@ async function follow(flight: Flight): Promise<Outcome> {
     const ofEarlierSubmission = outcome.attempt > attempt || (attempt === 1 && certified.repeated && !nonce);
     const backoffMs = Math.min(firstBackoffMs * 2 ** (outcome.attempt - 1), longestBackoffMs);
     const pauseMs = Math.max(error.retryAfterMs, backoffMs / 2) + (Math.random() * backoffMs) / 2;
-    const final = forOtherCut(certified) || error.kind === "split";
+    const final = forOtherCut(certified) || error.code === "beyond_authority";
     const patient = !nonce && !final && performance.now() + pauseMs <= retryUntil;
     current ||= Boolean(nonce);
     nonce = undefined;
@@ -86,11 +88,7 @@ async function follow(flight: Flight): Promise<Outcome> {
       const reason = `${describe(cause)}; the last attempt that was seen was ${error.message}`;
       return new CalltreeError("unknown", "pending", reason, { ledger: statement.ledger, cause });
     };
-    if (
-      submitter &&
-      ((ofEarlierSubmission && error.kind !== "split") ||
-        (patient && (await setTimeout(pauseMs, true, { signal }).catch(() => false))))
-    ) {
+    if (submitter && (ofEarlierSubmission || (patient && (await setTimeout(pauseMs, true, { signal }).catch(() => false))))) {
       attempt = outcome.attempt + 1;
       try {
         signed = await signedInTime(draft.retry(attempt, submitter, sign), signal);
@@ -109,7 +107,7 @@ async function follow(flight: Flight): Promise<Outcome> {
 
 /** Waits for one attempt's decision. Only its loss in a cut turns a commit into a failure. Other trouble just ends the wait. */
 async function decide(
-  { courier, draft, until, retryUntil, signal }: Flight,
+  { courier, draft, until, retryUntil, once, signal }: Flight,
   attempt: number,
   signed: Uint8Array,
   nonce?: Uint8Array,
@@ -145,7 +143,7 @@ async function decide(
     const subject = aboutCall(draft.signers[0] ?? "", draft.id);
     const value = nonce ? toBinary(SignedCallSchema, { ...decode("call", SignedCallSchema, signed), nonce }) : signed;
     // Only a call that has never been sent can be refused by the client. It is signed by now, so a key that hangs takes no room.
-    const turn = attempt === 1 && (draft.dryRun || !nonce) ? { member: draft.signers[0] ?? "", by: retryUntil } : undefined;
+    const turn = attempt === 1 && (draft.dryRun || !nonce) ? { member: draft.signers[0] ?? "", by: retryUntil, once } : undefined;
     return await courier.deliver({ signed: { case: "call", value }, subject, turn, settle, overtaken }, signal);
   } catch (error) {
     if (saved && !overtaken()) return saved;

@@ -1,7 +1,8 @@
 import { setImmediate } from "node:timers/promises";
+import type { Report } from "./backlog.js";
 import { Connection } from "./connection.js";
 import { describe } from "./errors.js";
-import type { Decline } from "./gen/calltree/v1/api_pb.js";
+import type { Allowance, Decline } from "./gen/calltree/v1/api_pb.js";
 import type { Outcome } from "./gen/calltree/v1/call_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import * as limits from "./limits.js";
@@ -43,6 +44,7 @@ interface Options {
   /** Is told the seat that leads, by the validator's word. */
   onLeader: (seat: number) => void;
   onBlock?: (ageMs: number) => void;
+  onAllowances?: (allowances: Allowance[]) => void;
   onBreak: (silent: boolean) => void;
 }
 
@@ -55,8 +57,10 @@ export class Line {
   readonly #watchdog: NodeJS.Timeout;
   readonly #queue = new Set<Item>();
   readonly #paged = new Set<bigint>();
+  #backlogs: Report[] = [];
   #wake?: () => void;
   #batching = false;
+  #hasCalls = false;
   #quietMs = 0;
   /** What had been received at the last whole update, or when more of the next one last arrived. */
   #counted = 0;
@@ -77,8 +81,15 @@ export class Line {
   /** Sends an item. Its answer comes as a statement; until it is forgotten, a setback comes to the callback. */
   send(item: Item, onSetback: (setback: Setback) => void): void {
     this.#owed.set(item.tag, onSetback);
+    this.#hasCalls ||= item.signed.case === "call";
     if (item.paged) this.#paged.add(item.tag);
     this.#queue.add(item);
+    this.#wake?.();
+  }
+
+  /** Tells the validator of the calls that wait. */
+  report(backlogs: Report[]): void {
+    this.#backlogs = backlogs;
     this.#wake?.();
   }
 
@@ -131,10 +142,15 @@ export class Line {
     const participants = new Participants(trust, ledger, onApplied);
     await seen.show(this.#connection, this.#hangUp.signal);
     this.#quietMs = 0;
+    let allows = false;
     for await (const update of this.#connection.service.session(this.#batches(), { signal: this.#hangUp.signal })) {
       [this.#quietMs, this.#counted, this.#arrivedAt] = [0, this.#connection.received, -Infinity];
       this.#options.onLeader(update.leader);
       this.#options.onBlock?.(update.excerpts.length > 0 ? 0 : update.blockAgeMs);
+      allows ||= update.allowances.length > 0;
+      if (update.allowances.length > 0 || (!allows && update.excerpts.length > 0 && this.#hasCalls)) {
+        this.#options.onAllowances?.(update.allowances);
+      }
       for (const excerpt of update.excerpts) {
         const statements = trust.openFresh(ledger, excerpt);
         if (statements.length > 0) seen.note(excerpt.certificate);
@@ -166,7 +182,9 @@ export class Line {
         if (items.push(item) === limits.requestItems || bytes >= limits.requestBytes) break;
       }
       const [{ epoch }, cuts, cut] = [trust.validators(ledger), trust.latestCut(ledger)?.number, trust.cutDigest(ledger)];
-      if (items.length > 0) yield { items, epoch, cuts, cut, acknowledgements: true };
+      const backlogs = this.#backlogs.splice(0);
+      if (items.length + backlogs.length > 0)
+        yield { items, epoch, cuts, cut, acknowledgements: true, allowances: true, backlogs };
     }
   }
 

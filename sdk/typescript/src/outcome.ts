@@ -1,4 +1,4 @@
-import { parseCursor } from "./cursor.js";
+import { markedActors } from "./actor.js";
 import { faultError } from "./errors.js";
 import { decode, hex } from "./format.js";
 import { type Outcome as Certified, type Span, SpanSchema, Status, TraceSchema } from "./gen/calltree/v1/call_pb.js";
@@ -122,9 +122,6 @@ export class CertifiedOutcome implements Outcome {
       const reason = `the submitter has used the id ${this.id} for another call; ${describeStanding(this.#rival)}`;
       return new CalltreeError("invalid", "id_reused", reason, details);
     }
-    // Its root has lost the deal too, and so can only refuse it.
-    if (this.status === "refused" && fault?.cause === "port_paid" && parseCursor(this.#statement.next)[2] > 0)
-      return new CalltreeError("split", "split", reasonOf(fault), { ...details, retryAfterMs: 0 });
     if (fault) return faultError(fault, this);
     if (this.status !== "too_old" && this.status !== "running" && this.status !== "unknown") return undefined;
     const [code, reason] = doubts[this.status];
@@ -145,10 +142,7 @@ export class CertifiedOutcome implements Outcome {
   }
 
   get actors(): Outcome["actors"] {
-    return this.#marked(actedBy).flatMap((key) => {
-      const [member, name, publicKey] = key.split("/");
-      return member && name && publicKey ? [{ member, name, publicKey: new Uint8Array(Buffer.from(publicKey, "hex")) }] : [];
-    });
+    return this.#marked(actedBy).flatMap(markedActors);
   }
 
   /** The root puts the actors in a span of their own, before its other marks. */

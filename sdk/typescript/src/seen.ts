@@ -21,6 +21,12 @@ export class Seen {
     readonly ledger: string,
   ) {}
 
+  /** Its height, or zero if it is from before the latest cut, which takes heights back. */
+  get height(): bigint {
+    const header = this.#latest?.header;
+    return header?.cuts === (this.trust.latestCut(this.ledger)?.number ?? 0) ? header.height : 0n;
+  }
+
   /** Takes a certificate that has been checked. */
   note(certificate: Certificate | undefined): void {
     if (!certificate) return;

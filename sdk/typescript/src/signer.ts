@@ -1,5 +1,6 @@
 import { createPrivateKey, createPublicKey, ECDH, type KeyObject, sign, verify } from "node:crypto";
-import { readFile, stat } from "node:fs/promises";
+import { readFile, realpath, stat } from "node:fs/promises";
+import { dirname } from "node:path";
 import { create } from "@bufbuild/protobuf";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { p256 } from "@noble/curves/nist.js";
@@ -37,15 +38,26 @@ export function createSigner(name: string, key: KeyObject): Signer {
 
 /** Reads a PKCS #8 key file, such as `calltree member init` writes. It refuses one that other users can read. */
 export async function loadSigner(name: string, path: string): Promise<Signer> {
-  const [text, { mode }] = await Promise.all([readFile(path), stat(path)]);
+  const text = await readFile(path);
   let key: KeyObject;
   try {
     key = createPrivateKey(text);
   } catch (cause) {
     throw signerError(`${path} is not a private key in PEM`, cause);
   }
-  if (mode & 0o077 && process.platform !== "win32") throw signerError(`${path} is open to other users; run: chmod 600 ${path}`);
+  await checkPrivate(path);
   return createSigner(name, key);
+}
+
+const setGroupId = 0o2000;
+
+/** A group may have access only if it is root's, or has been given the file's folder, as a pod's is by Kubernetes. */
+export async function checkPrivate(path: string): Promise<void> {
+  const { mode, gid } = await stat(path);
+  if (process.platform === "win32" || !(mode & 0o077)) return;
+  const folder = await stat(dirname(await realpath(path)));
+  const trusted = gid === 0 || (folder.mode & setGroupId && folder.gid === gid);
+  if (mode & 0o007 || !trusted) throw signerError(`${path} is open to other users; run: chmod 600 ${path}`);
 }
 
 /** Returns a public key as it appears on the wire. */

@@ -2,17 +2,19 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { type AddressInfo, createServer, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { Client, Trust } from "../src/index.js";
-import { Lane } from "../src/lane.js";
+import { Lane, queueMs } from "../src/lane.js";
 import { Line } from "../src/line.js";
 import { following } from "../src/wait.js";
 import { foundingTrust, seededSigner } from "./vectors.js";
 
-for (const [count, first] of [
-  [5, 0],
-  [50, 49],
+for (const [count, pauseMs, first] of [
+  [5, 0, 0],
+  [50, 0, 49],
+  [50, queueMs, 0],
 ] as const) {
-  test(`of ${count} calls that wait ten seconds for a lane that sends one a second, number ${first} goes first`, async (t) => {
+  test(`of ${count} calls in a lane that sends one a second, number ${first} goes first ${pauseMs} ms after the last`, async (t) => {
     let now = 0;
     t.mock.method(performance, "now", () => now);
     const [lane, over] = [new Lane(1, () => false), new AbortController()];
@@ -24,9 +26,75 @@ for (const [count, first] of [
     await enter(0);
     lane.narrow();
     assert.equal(await enter(now), false);
-    const waiting = Array.from({ length: count }, (_, n) => enter(now + 10_000).then(() => n));
+    const waiting = Array.from({ length: count }, (_, n) => {
+      if (n === 2) now += queueMs; // Until then, the oldest can still be on time.
+      return enter(now + 10_000).then(() => n);
+    });
+    now += pauseMs;
+    lane.allow(1);
     lane.leave();
     assert.equal(await Promise.race(waiting), first);
+    over.abort();
+  });
+}
+
+test("a lane keeps to its allowance, and says what it has kept back", async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const [lane, over] = [new Lane(1, () => false), new AbortController()];
+  let begun = 0;
+  lane.allow(3);
+  for (let n = 0; n < 10; n++) void lane.enter(10_000, following(over.signal).signal).then((admitted) => (begun += +admitted));
+  now = 500;
+  lane.allow(5);
+  await setImmediate();
+  assert.deepEqual([begun, lane.takeKept(), lane.waitedMs], [5, 5, 500]);
+  over.abort();
+});
+
+test("calls with no patience queue until the oldest is late, and then only briefly", async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const [lane, { signal }] = [new Lane(1, () => false), new AbortController()];
+  let refused = 0;
+  const enter = () => void lane.enter(now, signal, true).then((admitted) => (refused += +!admitted));
+  const after = async (ms: number) => {
+    now += ms;
+    t.mock.timers.tick(ms);
+    await setImmediate();
+    return refused;
+  };
+  lane.allow(1);
+  enter();
+  enter();
+  assert.equal(await after(queueMs - 1000), 0);
+  enter();
+  assert.equal(await after(1000), 2);
+  enter();
+  assert.equal(await after(250), 3);
+});
+
+for (const [count, want] of [
+  [7, 0],
+  [10, 10],
+] as const) {
+  test(`of ${count} calls with no patience in a lane that sends one a second, ${want} are refused early`, async (t) => {
+    let now = 0;
+    t.mock.method(performance, "now", () => now);
+    const [lane, over] = [new Lane(1, () => false), new AbortController()];
+    lane.allow(1);
+    for (now of [0, 1000]) {
+      await lane.enter(0, over.signal);
+      lane.leave();
+    }
+    await lane.enter(0, over.signal);
+    let refused = 0;
+    for (let n = 0; n < count; n++) void lane.enter(now, following(over.signal).signal, true).then((ok) => (refused += +!ok));
+    now += queueMs / 2;
+    lane.allow(1);
+    await setImmediate();
+    assert.equal(refused, want);
     over.abort();
   });
 }
@@ -79,13 +147,13 @@ for (const extra of [0, 1]) {
       }
     };
     ask(10);
-    for (; now < 3000; now += 100) {
+    for (; now < 12_000; now += 100) {
       ask(1 + extra);
       lane.leave();
     }
-    await new Promise((resolve) => setImmediate(resolve));
+    await setImmediate();
     const last = admitted;
     over.abort();
-    assert.equal(last, extra ? asked : 31);
+    assert.equal(last, extra ? asked : 121);
   });
 }

@@ -28,16 +28,27 @@ test("calls go to the leader, and then to its successor", async (t) => {
   // Each begins at a random seat.
   const clients = Array.from({ length: 3 }, () => new Client({ trust: Trust.fromCheckpoint(checkpoint) }));
   t.after(() => clients.forEach((client) => client.close()));
-  const allTurnTo = async (seat: number) => {
-    const leader = trust.validators("home").validators[seat]?.name;
+  // Health fails while a seat is stopped, and still says who leads.
+  const leading = async () => {
+    const printed = await devnet
+      .cli("health", "home", "--json")
+      .catch((failure: unknown) => (failure as { stdout: string }).stdout);
+    return (JSON.parse(printed) as { leader: string }).leader;
+  };
+  // Which seat leads depends on which have been steady, so the ledger is asked.
+  const allTurnToTheLeader = async () => {
     for (const client of clients) {
       const until = performance.now() + 20_000;
-      do await client.call({ method: "home/notes.write", args: { key: "a", text }, signers: [alice] });
-      while (carrier !== leader && performance.now() < until);
+      let leader: string;
+      do {
+        await client.call({ method: "home/notes.write", args: { key: "a", text }, signers: [alice] });
+        leader = await leading();
+      } while (carrier !== leader && performance.now() < until);
       assert.equal(carrier, leader);
     }
+    return carrier;
   };
-  await allTurnTo(0);
-  await devnet.cli("devnet", "stop", "home", "0");
-  await allTurnTo(1);
+  const first = await allTurnToTheLeader();
+  await devnet.cli("devnet", "stop", "home", first.replace("home-v", ""));
+  assert.notEqual(await allTurnToTheLeader(), first);
 });

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { createHash, generateKeyPairSync } from "node:crypto";
-import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { chmod, chown, mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { describe, test } from "node:test";
@@ -198,4 +198,13 @@ test("a key file must be private, and of a known kind", async (t) => {
   await assert.rejects(load("open", pem("P-256"), 0o644), /chmod 600/);
   await assert.rejects(load("curve", pem("P-384"), 0o600), /Ed25519 or P-256/);
   await assert.rejects(load("text", "hello", 0o600), /not a private key/);
+
+  const users = 100;
+  const group = process.getuid?.() === 0 ? users : (process.getgid?.() ?? users);
+  const key = join(dir, "windows");
+  for (const path of [dir, key]) await chown(path, -1, group);
+  await chmod(key, 0o660);
+  await assert.rejects(loadSigner("alice", key), /chmod 600/);
+  await chmod(dir, 0o2770);
+  await loadSigner("alice", key);
 });

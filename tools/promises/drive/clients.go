@@ -133,6 +133,9 @@ func (c *clients) await(ctx context.Context, via *client.Client, call *record.Ca
 	outcome, err := pending.Saved(ctx)
 	send.Saved = time.Now()
 	send.Verdict, send.Code, send.Reason = classify(err)
+	if failure, ok := errors.AsType[*client.Error](err); ok {
+		send.RetryAfter = failure.RetryAfter
+	}
 	if outcome != nil {
 		send.Outcome, send.Receipt = outcome.Outcome, outcome.Statement.Receipt()
 	}

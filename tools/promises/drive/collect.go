@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -95,13 +96,21 @@ func (r *run) renew(ctx context.Context) {
 // inspector is a client with no connection from before a power loss, whose first use would fail.
 func (r *run) inspector() *client.Client { return client.New(client.Config{Trust: r.main.Trust()}) }
 
-// awaitQuiet waits until each ledger's validators are at one height and hold nothing. It returns what is still held.
+// awaitQuiet waits until no validator holds anything, and each ledger's have then been seen at one block. Even an idle ledger
+// makes blocks, so on a busy machine the ledgers may never be seen so all at once. It returns what is still held.
 func (r *run) awaitQuiet(ctx context.Context) (held int, err error) {
 	r.main.Refresh(ctx)
 	inspector := r.inspector()
 	defer inspector.Close()
+	restless := r.main.Trust().Ledgers()
 	for deadline := time.Now().Add(releaseWithin); ; time.Sleep(100 * time.Millisecond) {
-		if held, err = r.countHolds(ctx, inspector); held == 0 && err == nil || time.Now().After(deadline) {
+		var apart map[string]error
+		if held, apart, err = r.countHolds(ctx, inspector, restless); held > 0 {
+			restless = r.main.Trust().Ledgers()
+		} else if err == nil {
+			restless, err = slices.Sorted(maps.Keys(apart)), errors.Join(slices.Collect(maps.Values(apart))...)
+		}
+		if len(restless) == 0 || time.Now().After(deadline) {
 			return held, err
 		}
 	}
@@ -111,18 +120,20 @@ func (r *run) canvass(via *client.Client, ledger string) canvass.Ledger {
 	return canvass.Ledger{Name: ledger, Client: via, Auditor: r.signers[auditor]}
 }
 
-func (r *run) countHolds(ctx context.Context, inspector *client.Client) (held int, err error) {
-	for _, ledger := range r.main.Trust().Ledgers() {
-		seats, err := r.canvass(inspector, ledger).Inspect(ctx)
+// countHolds also says of each ledger whose seats are at different blocks how they differ.
+func (r *run) countHolds(ctx context.Context, via *client.Client, among []string) (held int, apart map[string]error, _ error) {
+	apart = map[string]error{}
+	for _, ledger := range among {
+		seats, err := r.canvass(via, ledger).Inspect(ctx)
 		if err != nil {
-			return 0, err
+			return 0, nil, err
 		}
 		held += seats.InFlight()
-		if err := seats.Disagreement(); err != nil && held == 0 {
-			return 0, err
+		if err := seats.Disagreement(); err != nil {
+			apart[ledger] = err
 		}
 	}
-	return held, nil
+	return held, apart, nil
 }
 
 func (r *run) countStranded(ctx context.Context) error {

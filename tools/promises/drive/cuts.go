@@ -26,7 +26,7 @@ func (a *author) cuts() []beat {
 	loss := func(unshipped time.Duration, spared string, among ...string) []beat {
 		return []beat{
 			a.beat(unshipped, each("kill %s observers", among...)...), {commands: each("dismiss %s", among...)},
-			a.beat(0, each("kill %s all", among...)...), a.beat(0, each("lose %s "+spared, among...)...),
+			a.beat(0, each("kill %s all", among...)...), a.beat(0, each("destroy %s "+spared, among...)...),
 		}
 	}
 	step := func(verb string) func(time.Duration, ...string) []beat {
@@ -68,7 +68,11 @@ func (r *run) resume(ctx context.Context, lost []string) error {
 	var files []string
 	for _, ledger := range lost {
 		file := filepath.Join(folder, ledger+".cut")
-		if err := r.command(ctx, append(r.recovery(ledger), "--cut", file)...); err != nil {
+		recovery := append(r.recovery(ledger), "--cut", file)
+		for _, approver := range r.approvers(ledger) {
+			recovery = append(recovery, "--approver", approver)
+		}
+		if err := r.command(ctx, recovery...); err != nil {
 			return err
 		}
 		if err := r.accept(file); err != nil {
@@ -85,11 +89,12 @@ func (r *run) resume(ctx context.Context, lost []string) error {
 	if err := r.commands(ctx, steps); err != nil {
 		return err
 	}
-	steps = nil
 	for _, proposal := range must(filepath.Glob(filepath.Join(proposals, "*.proposal"))) {
-		steps = append(steps, []string{"devnet", "approve", proposal})
+		if err := r.approve(ctx, proposal); err != nil {
+			return err
+		}
 	}
-	return r.commands(ctx, append(steps, []string{"enact", proposals}))
+	return r.command(ctx, "enact", proposals)
 }
 
 // reopen has the operators of some ledgers confirm all that those allow after their cuts.
@@ -117,9 +122,13 @@ func (s Setting) enact(ctx context.Context, proposal ...string) error {
 		return err
 	}
 	file := filepath.Join(folder, "only.proposal")
-	return s.commands(ctx, [][]string{
-		slices.Concat([]string{"propose"}, proposal, []string{"--out", file}), {"devnet", "approve", file}, {"enact", file},
-	})
+	if err := s.command(ctx, slices.Concat([]string{"propose"}, proposal, []string{"--out", file})...); err != nil {
+		return err
+	}
+	if err := s.approve(ctx, file); err != nil {
+		return err
+	}
+	return s.command(ctx, "enact", file)
 }
 
 func (s Setting) commands(ctx context.Context, steps [][]string) error {
@@ -155,7 +164,7 @@ func (r *run) collectLosses(ctx context.Context) error {
 	r.askAfterLosses(ctx)
 	r.askBookings(ctx)
 	err := errors.Join(r.catchUp(ctx), r.closeFeeds(ctx))
-	r.sendSplitsAgain(ctx, false) // Their roots refuse them anew, which adds to the histories that have just been compared.
+	r.sendSplitsAgain(ctx, false) // Their roots name them only now, which adds to the histories that have just been compared.
 	for _, folder := range must(filepath.Glob(r.Validators)) {
 		err = errors.Join(err, r.noteStops(filepath.Base(folder), folder))
 	}
@@ -196,8 +205,8 @@ func (r *run) sendSplitsAgain(ctx context.Context, knownToRoot bool) {
 		onlyPort := root != portLedger && !slices.ContainsFunc(namers, func(ledger string) bool { return ledger != portLedger })
 		if onlyPort != knownToRoot {
 			outcome, err := r.spare.Do(ctx, request)
-			if onlyPort && outcome != nil && !outcome.Repeated && outcome.Fault.GetCause() != "id_reused" {
-				r.expect(record.Durable, "the new outcome of "+call.Name()+", which is split", outcome.Fault.GetCause(), "port_paid")
+			if outcome != nil && outcome.Status == wire.Status_STATUS_REFUSED {
+				r.expect(record.Named, "the new outcome of "+call.Name()+", which is split", "refused", "split")
 			}
 			r.expect(record.Named, "sending "+call.Name()+" again, which is split", answer(err), "split", "id_reused")
 		}

@@ -23,6 +23,8 @@ type Trouble string
 // Changes are rotations and other governance. Brief is a little of the first three. Sizes has ledgers that differ in size,
 // grow and shrink, and have observers. Switch begins in the format before. Losses are of all of a ledger's folders,
 // and Cuts are of blocks too. Sites and DistantLiars put the validators at four sites. Floods are of data and of calls.
+// Ailments are sick machines, sites that come and go, and broken links, at four sites.
+// Surges are overloads at four sites, each with faults in its midst.
 // Together has mixed sizes, observers and four sites at once, and Trading adds Setting.Deals to those.
 const (
 	Crashes      Trouble = "crashes"
@@ -36,6 +38,8 @@ const (
 	Sites        Trouble = "sites"
 	DistantLiars Trouble = "distant liars"
 	Floods       Trouble = "floods"
+	Ailments     Trouble = "ailments"
+	Surges       Trouble = "surges"
 	Together     Trouble = "together"
 	Trading      Trouble = "trading"
 )
@@ -52,8 +56,10 @@ func (d Devnet) longestTrouble() time.Duration {
 	switch d.Trouble {
 	case Liars:
 		return time.Duration(len(lyingKinds)) * lyingRound
-	case Sizes, Switch, Losses, Cuts, Sites, DistantLiars, Floods, Together, Trading:
+	case Sizes, Switch, Losses, Cuts, Sites, DistantLiars, Floods, Ailments, Surges, Together, Trading:
 		return 4 * time.Minute
+	case Changes:
+		return 3 * time.Minute
 	default:
 		return 2 * time.Minute
 	}
@@ -79,9 +85,10 @@ func (d Devnet) shape(s Setting) []string {
 func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 	s.Validators = filepath.Join(s.Network, "validators", "*")
 	s.observed, s.lossy = slices.Contains(d.shape(s), "--observers"), d.Trouble == Cuts
-	s.hot = slices.Contains([]Trouble{Sites, DistantLiars, Together, Trading}, d.Trouble)
+	s.hot = slices.Contains([]Trouble{Sites, DistantLiars, Ailments, Together, Trading}, d.Trouble)
 	s.stock = s.Rate * int(d.longestTrouble().Seconds()) / 5
 	s.extras = d.Trouble != Switch
+	s.limits = s.extras && !s.lossy && d.Trouble != Changes
 	stop, err := d.start(ctx, s)
 	if err != nil {
 		return &record.Record{}, err
@@ -102,13 +109,16 @@ func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 		beats := map[Trouble]func() []beat{
 			Crashes: a.crashes, Liars: a.lies, Changes: a.changes, Brief: a.brief, Floods: a.floods,
 			Sizes: a.sizes, Switch: a.switches, Losses: a.losses, Cuts: a.cuts, Sites: a.sites, DistantLiars: a.distantLies,
-			Together: a.together, Trading: a.trading,
+			Ailments: a.ailments, Surges: a.surges, Together: a.together, Trading: a.trading,
 		}[d.Trouble]()
 		if d.Trouble == Switch && s.Earlier != "" {
 			beats = append(a.restarts(), beats...)
 		}
 		if d.Engine == "simplex" && d.Trouble == Crashes {
 			beats = append(a.homecoming(), beats...)
+		}
+		if d.Trouble == Cuts && s.Approvers {
+			beats = append([]beat{{commands: each("enrol %s", ledgers...), rest: soon, then: (*run).refresh}}, beats...)
 		}
 		return r.inflict(ctx, beats)
 	})

@@ -198,7 +198,7 @@ func (r *run) apply(ctx context.Context, words []string) error {
 	switch words[0] {
 	case "damage":
 		return damage(filepath.Join(r.folders(words[1])[must(strconv.Atoi(words[2]))], "data", words[3]))
-	case "lose":
+	case "destroy":
 		return r.loseFolders(words[1], words[2:])
 	case "resume":
 		return r.resume(ctx, words[1:])
@@ -212,6 +212,8 @@ func (r *run) apply(ctx context.Context, words []string) error {
 		return r.mixThreads(words[1])
 	case "step-down":
 		return r.command(ctx, "leader", "step-down", r.folders(words[1])[must(strconv.Atoi(words[2]))], "--for", "8s")
+	case "enrol":
+		return r.enrolAll(ctx, words[1])
 	case "rebuild":
 		return r.rebuild(ctx, words[1])
 	default:

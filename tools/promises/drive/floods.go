@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,8 +19,6 @@ const (
 	// A seat leaps once it has missed 8 MiB of changes after the next checkpoint, which may take 16 MiB.
 	ballastCalls, ballastBytes = 1600, 20_000
 	checkpointWithin           = 13 * time.Second
-	// floodFactor times the rate is offered for floodLasts.
-	floodFactor, floodLasts = 60, 15 * time.Second
 )
 
 // floods has a killed seat and a paused one miss so much that they leap over it, and then needs both for a quorum. After that,
@@ -42,7 +38,7 @@ func (a *author) floods() []beat {
 		a.beat(0, "kill "+l[0]+" 5", "pause "+l[0]+" 6"), ballast(ballastCalls), {rest: checkpointWithin},
 		{commands: []string{"recover " + l[0]}, then: func(r *run, ctx context.Context) error { return r.awaitLeap(ctx, l[0]) }},
 		a.beat(3*lasts, "kill "+l[0]+" 0", "kill "+l[0]+" 1"), a.mend(),
-		beside((*run).flood, restarts),
+		flooded(restarts...),
 	}
 }
 
@@ -74,26 +70,4 @@ func (r *run) awaitLeap(ctx context.Context, ledger string) error {
 		}
 		return nil
 	})
-}
-
-// flood fails if the machine is so fast that the rate is no overload.
-func (r *run) flood(ctx context.Context) error {
-	a, began, gap := newAuthor(r.Seed, "flooding"), time.Now(), time.Second/time.Duration(floodFactor*r.Rate)
-	var users sync.WaitGroup
-	var refused atomic.Int64
-	for due := time.Duration(0); due < floodLasts; due += gap {
-		time.Sleep(time.Until(began.Add(due)))
-		l := shuffled(a, ledgers...)
-		call, patience := a.call(a.sweep(l[0], l[1])), pick(a, usualPatience, client.OneAttempt)
-		users.Go(func() {
-			if r.send(ctx, r.main, call, patience).Code == "overloaded" {
-				refused.Add(1)
-			}
-		})
-	}
-	users.Wait()
-	if refused.Load() == 0 {
-		return fmt.Errorf("%d calls a second are no overload here: raise --rate", floodFactor*r.Rate)
-	}
-	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -27,11 +26,15 @@ type governor struct {
 	ledger string
 	own    *author
 	err    error
+	// enacted says of each proposal that has been sent whether it ever passed.
+	enacted map[identity.Digest]bool
 }
 
 func (r *run) govern(ctx context.Context, ledger string) error {
-	g := &governor{run: r, ledger: ledger, own: newAuthor(r.Seed, "g")}
-	for _, change := range []func(context.Context){g.membership, g.keysAcrossLedgers, g.expulsion, g.upgrade, g.retention} {
+	g := &governor{run: r, ledger: ledger, own: newAuthor(r.Seed, "g"), enacted: map[identity.Digest]bool{}}
+	for _, change := range []func(context.Context){
+		g.membership, g.keysAcrossLedgers, g.expulsion, g.upgrade, g.retention, g.approversAlone, g.audit,
+	} {
 		change(ctx)
 	}
 	return g.err
@@ -45,17 +48,23 @@ func (g *governor) do(ctx context.Context, args ...string) {
 
 // propose returns a change with all seven approvals.
 func (g *governor) propose(ctx context.Context, kind string, args ...string) *wire.Decree {
-	file, decree := filepath.Join(g.Network, g.own.label()+".proposal"), &wire.Decree{}
+	file := filepath.Join(g.Network, g.own.label()+".proposal")
 	g.do(ctx, slices.Concat([]string{"propose", kind, g.ledger, "--out", file}, args)...)
-	g.do(ctx, "devnet", "approve", file)
-	encoded, err := os.ReadFile(file)
-	g.err = errors.Join(g.err, err, proto.Unmarshal(encoded, decree))
+	if g.err == nil {
+		g.err = g.approve(ctx, file)
+	}
+	decree, err := readDecree(file)
+	g.err = errors.Join(g.err, err)
 	return decree
 }
 
 func (g *governor) enact(ctx context.Context, what string, decree *wire.Decree, want ...string) {
 	began := time.Now()
-	g.expect(record.Governed, what, answer(g.spare.Enact(ctx, must(proto.Marshal(decree)))), want...)
+	err := g.spare.Enact(ctx, must(proto.Marshal(decree)))
+	g.expect(record.Governed, what, answer(err), want...)
+	if g.enacted != nil {
+		g.enacted[digestOf(decree)] = g.enacted[digestOf(decree)] || err == nil
+	}
 	g.record.Faults = append(g.record.Faults, record.Fault{Command: "enact " + what, Began: began, Done: time.Now()})
 }
 
@@ -105,7 +114,7 @@ func (g *governor) membership(ctx context.Context) {
 		return
 	}
 	four := admission.Approvals[:4:4]
-	foreign := must(identity.Sign(g.signers[auditor].Key, identity.Hash("calltree/v1/proposal", admission.Proposal)))
+	foreign := must(identity.Sign(g.signers[auditor].Key, digestOf(admission)))
 	for what, approvals := range map[string][]*wire.Signature{
 		"four approvals": four, "one approval twice": append(four, four[0]), "a member's approval": append(four, foreign),
 		"another proposal's approvals": rival.Approvals,
@@ -118,10 +127,12 @@ func (g *governor) membership(ctx context.Context) {
 	g.enact(ctx, "a proposal whose number is used", rival, "invalid")
 	g.standing(ctx, "after admission", first, "member")
 	g.standing(ctx, "with the key of a proposal that lost", second, "stranger")
+	g.sendToGuest(ctx, "after admission", 0, first, second)
 
 	g.enact(ctx, "a new key, as an auditor", g.propose(ctx, "member", secondFile, "--auditor"), succeeded)
 	g.standing(ctx, "with a replaced key", first, "stranger")
 	g.standing(ctx, "as a new auditor", second, auditor)
+	g.sendToGuest(ctx, "after a change of key", 1, first, second)
 	g.enact(ctx, "a demotion", g.propose(ctx, "member", secondFile, "--auditor=false"), succeeded)
 	g.standing(ctx, "as a former auditor", second, "member")
 
@@ -132,6 +143,7 @@ func (g *governor) membership(ctx context.Context) {
 	g.do(ctx, "devnet", "recover", g.ledger)
 	g.do(ctx, "health", "--wait", answerWithin.String())
 	g.standing(ctx, "after removal and a restart", second, "stranger")
+	g.sendToGuest(ctx, "after removal", -1, first, second)
 }
 
 // upgrade changes the contract under the trees in flight, and then lets few of them be.

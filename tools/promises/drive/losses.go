@@ -19,13 +19,13 @@ func (a *author) losses() []beat {
 	loss := func(among ...string) []beat {
 		return []beat{
 			a.beat(0, each("stop %s all", among...)...), a.beat(0, each("stop %s observers", among...)...),
-			a.beat(0, each("lose %s", among...)...), a.beat(0, each("rebuild %s", among...)...),
+			a.beat(0, each("destroy %s", among...)...), a.beat(0, each("rebuild %s", among...)...),
 			a.beat(3*lasts, each("recover %s", among...)...),
 		}
 	}
 	return slices.Concat(
 		[]beat{a.beat(0, "wipe title 0", "wipe title 1", "wipe title 4"), a.beat(3*lasts, "recover title")},
-		[]beat{a.beat(0, "kill fx all"), a.beat(0, "lose fx 2 3 5 6 8 9 10"), a.beat(4*lasts, "recover fx")},
+		[]beat{a.beat(0, "kill fx all"), a.beat(0, "destroy fx 2 3 5 6 8 9 10"), a.beat(4*lasts, "recover fx")},
 		[]beat{a.beat(lasts, slowLinks)}, loss(l[0]),
 		[]beat{{commands: []string{"delay 0", "grow " + l[1], "kill " + l[2] + " observers"}, rest: lasts, then: (*run).refresh}},
 		[]beat{a.beat(2*lasts, "recover "+l[2])}, loss(l[1], l[2]),

@@ -169,7 +169,7 @@ func (r *run) sendBatches(ctx context.Context, stop <-chan struct{}) error {
 			var told relayed
 			err := lines.Decode(&told)
 			r.expect(record.Relayed, fmt.Sprintf("line %d of a batch (%v)", i+1, err), told.ID, call.ID)
-			told.record(sends[i], "batch")
+			told.record(sends[i], record.BatchRelay)
 			r.spawn(func() { r.learn(ctx, call) })
 		}
 	}

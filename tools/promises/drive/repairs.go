@@ -44,7 +44,7 @@ func repairsOf(audit *connector.Audit) (flags []string) {
 	if booked, confirmed := audit.Booked, audit.Confirmed; flags == nil && booked != confirmed {
 		flags = []string{"--lost", fmt.Sprintf("%d:%d", booked.Count-confirmed.Count, booked.Sum-confirmed.Sum)}
 	}
-	return flags
+	return append(flags, "--all-named") // The only lost calls that are sent again are those that a ledger has named as split.
 }
 
 // askBookings asks after each payment whose commit the cuts have kept.

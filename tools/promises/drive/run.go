@@ -32,6 +32,8 @@ type Setting struct {
 	Rate int
 	// Cuts says that the command of During makes cuts, and prints "cut FILE" for each. They must keep all that was confirmed.
 	Cuts bool
+	// Approvers says that the trouble Cuts begins by giving every seat an offline approver.
+	Approvers bool
 	// Deals is how many of Harbourline's deals a second the trouble Trading adds.
 	Deals int
 	// stock is how many cargoes are set aside for the usual load.
@@ -44,6 +46,8 @@ type Setting struct {
 	hot bool
 	// extras adds timers, a port and feeds of changes, which need the newest format throughout.
 	extras bool
+	// limits adds a maker and a checker. Their drafts name no version of the probe, so that must not be upgraded.
+	limits bool
 }
 
 // answerWithin is how long after the last fault every call must have ended.
@@ -58,6 +62,9 @@ type run struct {
 	// system is what stands behind the port, and staff has each ledger's clerks in a run with cuts.
 	system *outsideSystem
 	staff  map[string]*staff
+	desk   desk
+	// floods counts the overloads so far.
+	floods int
 	record *record.Record
 }
 
@@ -128,6 +135,8 @@ func (r *run) prepare(ctx context.Context) error {
 	r.calls[0].Plan.Moves, r.calls[0].Plan.Writes = nil, nil
 	if r.extras && r.lossy {
 		err = r.hire(ctx, ledgers)
+	} else if r.limits {
+		err = r.openDesk(ctx)
 	}
 	if r.extras && err == nil {
 		err = r.openFeeds(ctx)
@@ -150,10 +159,14 @@ func (r *run) play(ctx context.Context, trouble func(context.Context, *run) erro
 		defer close(faultsOver)
 		faultErr = trouble(ctx, r)
 	}()
+	r.users.Go(func() error { return r.useDocuments(waiting, faultsOver) })
 	if !r.lossy {
 		r.users.Go(func() error { return r.useGateway(waiting, faultsOver) })
 		r.spawn(func() { r.useDelegates(waiting, faultsOver) })
 		r.users.Go(func() error { return r.sendBatches(waiting, faultsOver) })
+	}
+	if r.limits {
+		r.spawn(func() { r.useDesk(waiting, faultsOver) })
 	}
 	if r.extras {
 		r.spawn(func() { r.useTimers(waiting, faultsOver) })

@@ -32,8 +32,9 @@ func newClerk(method string) clerk {
 	}}
 }
 
+// add uses the client that will send the clerk's calls. Another could be denied by validators that are a block behind.
 func (r *run) add(ctx context.Context, ledger string, c clerk) error {
-	_, err := persist(ctx, func() (receipt.Statement, error) { return r.spare.AddDelegate(ctx, r.signers[c.Name], ledger, c.grant) })
+	_, err := persist(ctx, func() (receipt.Statement, error) { return r.main.AddDelegate(ctx, r.signers[c.Name], ledger, c.grant) })
 	return err
 }
 

@@ -89,6 +89,7 @@ func (j *judge) checkAttempts(call *record.Call, listed []*wire.Outcome) {
 	if call.DryRun || call.Plan.Impostor {
 		return
 	}
+	j.checkRefusals(call, listed)
 	for i, outcome := range listed {
 		if outcome.Status == wire.Status_STATUS_COMMITTED && !slices.ContainsFunc(told, decidedAs(outcome)) {
 			j.fail(record.Once, "no client was told of %v", outcome)

@@ -30,7 +30,7 @@ type Report struct {
 	Split, Undone int
 }
 
-// commit is a call that committed, with the tightest times that any of its submissions gives.
+// commit is a call that committed, with the tightest times that any of its submissions gives, but for refused ones.
 type commit struct {
 	*record.Call
 	outcome              *wire.Outcome
@@ -121,7 +121,9 @@ func (j *judge) findCommits() {
 	for _, call := range j.Calls {
 		c := &commit{Call: call}
 		for _, send := range call.Sends {
-			c.sent, c.applied = earlier(c.sent, send.Sent), earlier(c.applied, send.Applied)
+			if !cannotHaveRun(send) {
+				c.sent, c.applied = earlier(c.sent, send.Sent), earlier(c.applied, send.Applied)
+			}
 			if send.Outcome.GetStatus() == wire.Status_STATUS_COMMITTED {
 				c.outcome, c.saved = send.Outcome, earlier(c.saved, send.Saved)
 			}

@@ -247,6 +247,15 @@ var forgeries = []plant{
 		w.Served = []record.Entry{{Event: &wire.Event{}}}
 	}},
 	{"a read with no certificate", record.Certified, func(w *world) { w.Answers = []*wire.Receipt{{Ledger: "a"}} }},
+	{"an attempt of a call that was refused unsent", record.Unrun, func(w *world) { w.refused.Sends[0].Outcome = nil }},
+	{"a rejection of a call that was refused unsent", record.Unrun, func(w *world) {
+		*w.rejected.Sends[0] = record.Send{Verdict: record.Refused, Code: "overloaded"}
+	}},
+	{"a refused submission that ran, as a later one learns", record.Timely, func(w *world) {
+		refusal := &record.Send{Sent: at(20), Saved: at(20.05), Verdict: record.Refused, Code: "overloaded"}
+		commit := w.third.Sends[0]
+		commit.Sent, commit.Saved, commit.Applied, w.third.Sends = at(25), at(26), at(27), []*record.Send{refusal, commit}
+	}},
 	{"a commit that nobody heard of", record.Once, func(w *world) { w.first.Sends = nil }},
 	{"validators that differ", record.Durable, func(w *world) { w.Last[6] = w.First }},
 	{"an observer that differs", record.Durable, func(w *world) { w.Last = append(w.Last, w.First) }},

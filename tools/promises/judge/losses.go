@@ -132,6 +132,8 @@ func (j *judge) checkFate(call *record.Call, has map[string]bool, namedBy []stri
 	switch {
 	case on != nil && (call.DryRun || call.Plan.Doom != ""):
 		j.fail(record.Atomic, "%s could not commit, and is on %v", call.Name(), on)
+	case on != nil && wasOnlyRefused(call) && !j.wasCut(root):
+		j.fail(record.Unrun, "%s was only refused, and is on %v", call.Name(), on)
 	case on != nil && slices.ContainsFunc(off, func(ledger string) bool { return !j.wasCut(ledger) }):
 		j.fail(record.Atomic, "%s is on %v and not on %v, of which one has lost nothing", call.Name(), on, off)
 	case on != nil && off != nil:

@@ -105,6 +105,8 @@ type Plan struct {
 	Impostor bool
 	// Calm says that nothing stands in the call's way.
 	Calm bool
+	// Limited says that it asks for a limit, which the keys that sign it may lack.
+	Limited bool
 }
 
 // Mode is how a register is touched.
@@ -149,6 +151,7 @@ type Send struct {
 	Relay        string
 	Verdict      Verdict
 	Code, Reason string
+	RetryAfter   time.Duration
 	Outcome      *wire.Outcome
 	Receipt      *wire.Receipt
 }
@@ -239,6 +242,9 @@ const DealPrefix = "deal-"
 
 // Auditor is the member who may see everything.
 const Auditor = "auditor"
+
+// BatchRelay is the Relay of the lines of a batch.
+const BatchRelay = "batch"
 
 // BatchMethod is that of the lines of a batch, which rehearses one of them before it sends any.
 const BatchMethod = "cash/bank.transfer"

@@ -25,8 +25,8 @@ export function showDeals(deals, partial, chosen, choose) {
   const columns = [
     ["Time", (deal) => clock(deal.atMs)],
     ["Id", (deal) => html("button", { title: deal.id, "data-key": keyOf(deal) }, deal.id), "code"],
-    ["Call", (deal) => deal.method, "code spare"],
-    ["By", (deal) => deal.signers[0], "spare"],
+    ["Call", (deal) => html("span", { title: deal.method }, deal.method), "code spare shrinks"],
+    ["By", (deal) => html("span", { title: deal.signers[0] }, deal.signers[0]), "spare shrinks"],
     ["Outcome", (deal) => standing(deal, true), "outcome"],
     ["Took", (deal) => (isNotice(deal) ? "" : duration(deal.tookMs)), "number spare"],
   ];

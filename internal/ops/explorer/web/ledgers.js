@@ -4,6 +4,7 @@ const tones = {
   asking: "quiet",
   healthy: "good",
   running: "quiet",
+  warned: "warning",
   troubled: "warning",
   "cut off": "bad",
   stopped: "bad",
@@ -40,7 +41,12 @@ function judge(ledgers, every) {
   if (grave.length > 0) return ["bad", `${grave.join(" ")} Deals that need a missing ledger wait or are refused.`];
   if (named("asking").length > 0) return ["quiet", "Asking the validators…"];
   if (named("troubled").length > 0) return ["warning", `${every} is running, but ${sentence(named("troubled"), "troubled")}`];
+  if (named("warned").length > 0) return ["warning", `${every} is running, but validators of ${list(named("warned"))} warn.`];
   if (named("running").length > 0) return ["quiet", `${every} is running.`];
+  const warning = ledgers.filter((ledger) => ledger.warnings).map((ledger) => ledger.name);
+  if (warning.length > 0) return ["warning", `${every} is healthy, but validators of ${list(warning)} warn.`];
+  const slowed = ledgers.filter((ledger) => ledger.slow).map((ledger) => ledger.name);
+  if (slowed.length > 0) return ["warning", `${every} is healthy, but ${sentence(slowed, "being slowed")}`];
   return ["good", `${every} is healthy.`];
 }
 
@@ -50,7 +56,37 @@ function portLine({ name, state, tries, held, endings, splits, booked }) {
   return html("p", {}, `port ${name} is ${state}${counts.join("")}`);
 }
 
-function card({ name, condition, height, trees, inspected, turnedAway, seats = [], problems = [], cut = [], ports = [] }) {
+/** The ledgers whose findings the reader has unfolded, and what was last shown. */
+const unfolded = new Set();
+let shown = [];
+
+/** Shows the first few lines of what is wrong with a ledger, and the rest on request. */
+function findings({ name, problems = [], lately = [], warnings = [], slow = [] }) {
+  const foldsAt = 120;
+  const parts = [
+    ["problems", problems.join("; ")],
+    ["problems", lately.length > 0 ? `a moment ago: ${lately.join("; ")}` : ""],
+    ["warnings", warnings.join("; ")],
+    ["slow", slow.join("; ")],
+  ].filter(([, text]) => text);
+  const toggle = () => {
+    if (!unfolded.delete(name)) unfolded.add(name);
+    show("ledgers", shown.map(card));
+  };
+  const open = unfolded.has(name);
+  const line = ([kind, text]) =>
+    open || text.length <= foldsAt
+      ? html("p", { class: kind }, text)
+      : html("p", { class: `${kind} folded` }, text.slice(0, foldsAt), html("span", { hidden: "" }, text.slice(foldsAt)));
+  return [
+    ...parts.map(line),
+    parts.some(([, text]) => text.length > foldsAt) &&
+      html("button", { "data-key": name, "aria-expanded": open, onclick: toggle }, open ? "Show less" : "Show all"),
+  ];
+}
+
+function card(ledger) {
+  const { name, condition, height, trees, inspected, turnedAway, seats = [], cut = [], ports = [] } = ledger;
   const dot = ({ name, up, ready, leader }) => {
     if (!up) return html("i", { class: "missing", title: `${name}, which does not answer` });
     if (!ready) return html("i", { class: "unready", title: `${name}, which is up but not ready` });
@@ -72,7 +108,7 @@ function card({ name, condition, height, trees, inspected, turnedAway, seats = [
     turnedAway &&
       html("p", { class: "note", title: turnedAway }, "It turns your key away, so its deals, links and holds are not shown."),
     ...ports.map(portLine),
-    problems.length > 0 && html("p", { class: "problems" }, problems.join("; ")),
+    findings(ledger),
     cut.length > 0 && html("p", { class: "note" }, `It has been recovered: ${cut.join("; ")}.`),
   );
 }
@@ -173,6 +209,7 @@ function epochTable(ledgers) {
 
 export function showLedgers({ ledgers, auditor }) {
   showSummary(...summarize(ledgers));
+  shown = ledgers;
   show("ledgers", ledgers.map(card));
   show("links", linkTable(ledgers));
   show("roots", rootTable(ledgers));

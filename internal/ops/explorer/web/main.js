@@ -28,25 +28,31 @@ async function get(path, patienceMs) {
 /** The address names what the reader has chosen, so that reload, Back and Forward bring it back. */
 const place = () => new URLSearchParams(location.hash.slice(1));
 
-function go(name, value) {
+function go(values) {
   const next = place();
-  if (value) next.set(name, value);
-  else next.delete(name);
+  for (const [name, value] of Object.entries(values)) {
+    if (value) next.set(name, value);
+    else next.delete(name);
+  }
   if (String(next) !== String(place())) history.pushState(null, "", `#${next}`);
 }
 
+/** Names a refused attempt, which a later one of the same deal may overtake. */
+const refusalOf = (deal) => (deal.status === "refused" ? [deal.root, deal.signers[0], deal.attempt].join("/") : null);
+
 function arrive() {
-  const id = place().get("deal");
+  const [id, refusal] = [place().get("deal"), place().get("refused")];
   onlyFailures.checked = place().has("failures");
   if (id === null) choice = undefined;
-  else if (id !== choice?.id) find(id);
+  else if (id !== choice?.id || refusal !== choice.refusal) find(id, refusal);
   showDealPanels();
 }
 
 function pick(deal) {
-  go("deal", deal.id);
+  const refusal = refusalOf(deal);
+  go({ deal: deal.id, refused: refusal });
   const [rows, panel] = ["deals", "deal"].map((id) => document.getElementById(id).getBoundingClientRect());
-  choice = { id: deal.id, deals: [deal], picked: deal, wanted: panel.top >= rows.bottom, looks: 0 };
+  choice = { id: deal.id, refusal, deals: [deal], picked: deal, wanted: panel.top >= rows.bottom, looks: 0 };
   showDealPanels();
   follow(choice);
 }
@@ -127,6 +133,9 @@ function sequel(picked, found) {
   return later ? [now, { ...picked, overtaken: true }] : [picked];
 }
 
+/** A page that has just opened may not have read as far back as the attempt that its link names. */
+const seeks = ({ refusal, picked, looks }) => refusal !== null && !picked && looks < 4;
+
 /** Returns what a look has found, and after a troubled one also what was known of the roots that it has nothing from. */
 function gathered(known, found, trouble) {
   return [...found, ...known.filter((old) => trouble && !found.some((deal) => deal.root === old.root))];
@@ -143,15 +152,23 @@ async function follow(chosen) {
     await sleep(waitMs);
     if (choice !== chosen) return;
     if (document.hidden && waitMs > 0) continue;
-    if (!patient && chosen.deals.length > 0 && !chosen.deals.some(mayChange) && !anyCut()) continue;
+    if (!patient && chosen.deals.length > 0 && !chosen.deals.some(mayChange) && !anyCut() && !seeks(chosen)) continue;
     if (chosen.picked && isLost(chosen.picked)) chosen.picked = undefined;
     chosen.deals = chosen.deals.filter((deal) => !isLost(deal));
     const query = new URLSearchParams({ id: chosen.id, ...(patient && { patient }) });
-    const { deals, trouble, turnedAway } = await get(`find?${query}`, findPatienceMs).catch((error) => ({
+    const {
+      deals,
+      refused = [],
+      trouble,
+      turnedAway,
+    } = await get(`find?${query}`, findPatienceMs).catch((error) => ({
       deals: [],
       trouble: error.message,
     }));
+    const linked = (deal) => chosen.refusal !== null && refusalOf(deal) === chosen.refusal;
+    chosen.picked ??= [...refused, ...deals].find(linked);
     const { picked } = chosen;
+    if (picked && chosen.deals.length === 0) chosen.deals = [picked];
     chosen.looks++;
     // A deal that was picked from the list is of one root, and the others do not matter.
     const enough = picked && deals.some((deal) => deal.root === picked.root);
@@ -159,6 +176,11 @@ async function follow(chosen) {
     else if (!picked && deals.length > 0) chosen.deals = gathered(chosen.deals, deals, trouble);
     patient = Boolean(trouble) && !enough;
     chosen.gaps = enough ? [] : [trouble, turnedAway].filter(Boolean);
+    if (chosen.refusal !== null && !picked) {
+      chosen.gaps.push(
+        "The link is to an earlier attempt that was refused. That is not listed, and a ledger keeps only the latest.",
+      );
+    }
     const none = `No ledger remembers a deal ${chosen.id} that ${state.viewer} may see, of any present or founding member.`;
     const absence = chosen.gaps.join(" ") || `${none} A dry run is found only while it is listed.`;
     chosen.otherwise = chosen.deals.length === 0 ? absence : undefined;
@@ -166,21 +188,21 @@ async function follow(chosen) {
   }
 }
 
-function find(id) {
-  choice = { id, deals: [], wanted: true, looks: 0 };
+function find(id, refusal = null) {
+  choice = { id, refusal, deals: [], wanted: true, looks: 0 };
   showDealPanels();
   follow(choice);
 }
 
 onlyFailures.addEventListener("change", () => {
-  go("failures", onlyFailures.checked && "only");
+  go({ failures: onlyFailures.checked && "only" });
   showDealPanels();
 });
 addEventListener("popstate", arrive);
 search.addEventListener("submit", (event) => {
   event.preventDefault();
   const id = new FormData(search).get("id").trim();
-  go("deal", id);
+  go({ deal: id, refused: null });
   find(id);
 });
 

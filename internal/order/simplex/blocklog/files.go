@@ -23,6 +23,8 @@ const (
 	spareFiles = 2
 	// growthSteps is in how many steps a new file reaches its full size.
 	growthSteps = 16
+	// gatheredBytes is the size from which records are written without waiting for Flush.
+	gatheredBytes = 1 << 20
 )
 
 // file is one of the log's files. Only the newest is written to, and never one from before a restart.
@@ -103,6 +105,7 @@ func (l *Log) provide(f *file) (err error) {
 func (l *Log) seal() {
 	if l.Sync() == nil {
 		l.write(new(simplexpb.Record))
+		l.err = l.Flush()
 	}
 }
 
@@ -112,28 +115,45 @@ func (l *Log) append(record *simplexpb.Record) {
 		l.startFile()
 	}
 	l.write(record)
+	if len(l.unwritten) >= gatheredBytes {
+		l.err = l.Flush()
+	}
 }
 
+// write gathers records, so that those of one step take one system call.
 func (l *Log) write(record *simplexpb.Record) {
 	if l.err != nil {
 		return
 	}
-	f := l.newest()
-	l.buffer, l.err = encodeFrame(l.buffer, f, record)
-	if l.err != nil {
-		return
-	}
-	end := f.end + int64(len(l.buffer))
-	if end > f.size {
-		f.size = max(end, min(end+l.FileBytes/growthSteps, l.FileBytes))
-		l.buffer = append(l.buffer, make([]byte, f.size-end)...)
-	}
-	_, l.err = f.WriteAt(l.buffer, f.end)
+	f, before := l.newest(), len(l.unwritten)
+	l.unwritten, l.err = appendFrame(l.unwritten, f, record)
 	if l.err == nil {
 		l.index(record, f, f.end)
-		f.end = end
+		f.end += int64(len(l.unwritten) - before)
 	}
 }
+
+// Flush hands the latest records to the system, so that they outlast the process, and returns Err.
+func (l *Log) Flush() error {
+	if l.err != nil || len(l.unwritten) == 0 {
+		return l.err
+	}
+	f := l.newest()
+	from := f.end - int64(len(l.unwritten))
+	_, l.err = f.WriteAt(l.unwritten, from)
+	l.unwritten = l.unwritten[:0]
+	if f.end > f.size {
+		f.size = max(f.end, min(f.end+l.FileBytes/growthSteps, l.FileBytes))
+		for at := f.end; at < f.size && l.err == nil; at += int64(len(zeros)) {
+			_, l.err = f.WriteAt(zeros[:min(f.size-at, int64(len(zeros)))], at)
+		}
+	}
+	return l.err
+}
+
+// zeros extend a file piece by piece. Linux may cache one large write as one unit, and then goes through all of that for each
+// small write and sync.
+var zeros [32 << 10]byte
 
 // Err returns the first write or sync that failed.
 func (l *Log) Err() error {
@@ -142,7 +162,7 @@ func (l *Log) Err() error {
 
 // Sync makes everything that was written durable, and returns Err.
 func (l *Log) Sync() error {
-	if l.err != nil {
+	if l.Flush() != nil {
 		return l.err
 	}
 	if f := l.newest(); f.synced < f.end {

@@ -53,16 +53,18 @@ func (f frame) record() (*simplexpb.Record, error) {
 	return record, nil
 }
 
-// encodeFrame overwrites a buffer with the frame that comes next in a file.
-func encodeFrame(buffer []byte, f *file, record *simplexpb.Record) ([]byte, error) {
-	buffer, err := proto.MarshalOptions{}.MarshalAppend(append(buffer[:0], make([]byte, headBytes)...), record)
-	if err != nil {
+// appendFrame appends to a buffer the frame that comes next in a file.
+func appendFrame(buffer []byte, f *file, record *simplexpb.Record) ([]byte, error) {
+	start, size := len(buffer), record.SizeVT()
+	buffer = slices.Grow(buffer, headBytes+size)[:start+headBytes+size]
+	made := buffer[start:]
+	if _, err := record.MarshalToSizedBufferVT(made[headBytes:]); err != nil {
 		return nil, err
 	}
-	copy(buffer, f.salt[:])
-	binary.LittleEndian.PutUint32(buffer[lengthAt:], uint32(len(buffer)-headBytes))
-	binary.LittleEndian.PutUint32(buffer[syncedAt:], uint32(f.synced))
-	binary.LittleEndian.PutUint32(buffer[checksumAt:], f.salt.checksum(buffer[lengthAt:]))
+	copy(made, f.salt[:])
+	binary.LittleEndian.PutUint32(made[lengthAt:], uint32(size))
+	binary.LittleEndian.PutUint32(made[syncedAt:], uint32(f.synced))
+	binary.LittleEndian.PutUint32(made[checksumAt:], f.salt.checksum(made[lengthAt:]))
 	return buffer, nil
 }
 
@@ -86,6 +88,9 @@ func parseFrame(data []byte, s salt) frame {
 
 // read returns the record at an offset.
 func (l *Log) read(f *file, offset int64) (*simplexpb.Record, error) {
+	if err := l.Flush(); err != nil {
+		return nil, err
+	}
 	if f.isUnsalted() {
 		record, _, err := l.readUnsalted(f, offset)
 		return record, err

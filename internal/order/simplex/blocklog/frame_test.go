@@ -10,7 +10,7 @@ import (
 func TestAWriteThatIsTornAfterItsSaltRevivesNoOldFrame(t *testing.T) {
 	record := &simplexpb.Record{Entry: &simplexpb.Record_Pledge{Pledge: &simplexpb.Pledge{Voted: 33}}}
 	for _, former := range []salt{{7: 3}, {7: 4}} {
-		data, err := encodeFrame(nil, &file{salt: former}, record)
+		data, err := appendFrame(nil, &file{salt: former}, record)
 		if err != nil || parseFrame(data, former) == nil {
 			t.Fatalf("the frame is not whole under its own salt: %v", err)
 		}

@@ -78,6 +78,8 @@ type Log struct {
 	buffer  []byte
 	damaged int
 	err     error
+	// unwritten are the last records of the newest file.
+	unwritten []byte
 
 	// pledge is the latest, and pledged the file that has it.
 	pledge  *simplexpb.Pledge

@@ -141,7 +141,7 @@ func TestPledgeNeverOutlivesATornBlock(t *testing.T) {
 
 // Each payload holds a whole frame of a pledge, as the log would write it if the salts were known.
 func TestReusedFileShowsNothingOfItsPast(t *testing.T) {
-	forgery := must(encodeFrame(nil, parseName(path.Base(firstFile)), &simplexpb.Record{
+	forgery := must(appendFrame(nil, parseName(path.Base(firstFile)), &simplexpb.Record{
 		Entry: &simplexpb.Record_Pledge{Pledge: &simplexpb.Pledge{Voted: 1 << 40}},
 	}))
 	for last := uint64(100); last < 130; last++ {
@@ -198,7 +198,7 @@ func TestUnsaltedFileIsRead(t *testing.T) {
 func TestNewerFormatIsRefused(t *testing.T) {
 	preface := &simplexpb.Preface{Version: limits.OrderVersion + 1}
 	record := &simplexpb.Record{Entry: &simplexpb.Record_Preface{Preface: preface}}
-	file := must(encodeFrame(nil, parseName(path.Base(firstFile)), record))
+	file := must(appendFrame(nil, parseName(path.Base(firstFile)), record))
 	if _, err := openWith(file); err == nil || !strings.Contains(err.Error(), "its format is version 2") {
 		t.Errorf("got %v", err)
 	}

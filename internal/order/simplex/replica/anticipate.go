@@ -35,7 +35,7 @@ func (r *Replica) noteRun(next statement) {
 	}
 }
 
-// anticipate does not wait for the sync of the vote to finalize. The signature leaves only after a later one.
+// anticipate does not wait for the sync of the vote to finalize. The signature leaves only after that (Recording).
 func (r *Replica) anticipate() {
 	top, first, depth := r.finalizing, max(r.anticipated, r.handed)+1, uint64(1)
 	if r.othersMayBeAhead() {

@@ -18,13 +18,18 @@ type anticipation struct {
 }
 
 // Anticipate counts as a vote to finalize, and is held to all that the judge demands of one. The application's signature leaves
-// only after the step in which the replica has shown the block.
+// only after the step in which the replica has been told of it.
 func (n *node) Anticipate(epoch uint64, shown order.Anticipation) {
 	if shown.Height != n.replica.handed+1 && shown.Height != n.shown+1 {
 		violate("order: block %d was anticipated after block %d", shown.Height, max(n.shown, n.replica.handed))
 	}
 	n.shown = shown.Height
-	n.after(0, n.guard(func() { n.signAnticipated(epoch, shown) }))
+	n.after(max(n.busyUntil-n.now, 0), n.guard(func() {
+		n.take(func(r *Replica) {
+			r.Recording()
+			n.signatures = append(n.signatures, func() { n.signAnticipated(epoch, shown) })
+		})
+	}))
 }
 
 func (n *node) signAnticipated(epoch uint64, shown order.Anticipation) {

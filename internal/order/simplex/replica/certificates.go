@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 	"slices"
+	"time"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
@@ -18,6 +19,7 @@ type ballot struct {
 	statement
 	signature []byte
 	verified  bool
+	at        time.Duration
 }
 
 // ballots holds the latest votes by kind and seat.
@@ -61,7 +63,7 @@ func (r *Replica) receiveVote(seat int, vote *simplexpb.Vote) {
 func (r *Replica) tally(seat int, vote *simplexpb.Vote) {
 	s := statementOf(vote.Statement)
 	if r.ballots.find(seat, s) == nil {
-		r.ballots[s.kind][seat][s.slot%ballotsKept] = ballot{s, vote.Signature, seat == r.seat}
+		r.ballots[s.kind][seat][s.slot%ballotsKept] = ballot{s, vote.Signature, seat == r.seat, r.now}
 	}
 	r.noteTurnout(seat, s)
 	if !r.isNews(s) {
@@ -189,6 +191,9 @@ func (r *Replica) adopt(c certificate) {
 			r.finalized = c
 			r.noteFinalization()
 		}
+	}
+	if r.Leader() == r.seat {
+		r.noteSigners(c.proof)
 	}
 	r.storeCertifiedOffers()
 	r.takeUpEarly()

@@ -32,7 +32,7 @@ func (r *Replica) deliver() {
 		r.host.Deliver(r.number, order.Block{
 			Height: block.Height, Payload: payload, ID: final.Hash[:], Sync: r.lag, Packed: len(block.Payload),
 			Signed: r.signedBefore(r.handed, final.Hash), Behind: max(r.finalized.height, r.tip) - r.handed, Trip: r.roundTrip(),
-			Proposer: r.proposerOf(block.Height, final.Hash),
+			Proposer: r.proposerOf(block.Height, final.Hash), Overtaken: r.overtakenBy(block.Height, final.Hash),
 		})
 	}
 }

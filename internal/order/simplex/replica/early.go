@@ -65,7 +65,7 @@ func (r *Replica) proposeEarly() {
 	}
 	m := r.unspread()
 	m.Proposal = block
-	r.broadcast(m)
+	r.announce(m)
 	r.keepEarly(r.seat, offer{Block: block, hash: hashBlock(block)})
 }
 

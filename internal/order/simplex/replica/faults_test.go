@@ -40,6 +40,9 @@ func simulate(w *world) {
 	if w.busy {
 		w.delay += 20 * time.Millisecond
 		apart = w.delay / 3
+		for _, n := range w.nodes {
+			n.gap = apart
+		}
 	}
 	w.every(apart, func() {
 		if stormy {

@@ -42,12 +42,12 @@ func (r *Replica) measureLag() time.Duration {
 		return r.syncTime
 	}
 	lags := make([]time.Duration, 0, limits.MostSeats)
-	for seat, key := range r.keys {
+	for seat := range r.keys {
 		p := &r.peers[seat]
 		if seat == r.seat || p.unlinked {
 			continue
 		}
-		lag := min(r.config.Pace.RoundTrip(key)+time.Duration(p.syncMs)*time.Millisecond, greatestLag)
+		lag := min(p.ping+time.Duration(p.syncMs)*time.Millisecond, greatestLag)
 		if p.calledAt == 0 || r.now-p.calledAt < leastTimeout/3+3*lag {
 			lags = append(lags, lag)
 		}

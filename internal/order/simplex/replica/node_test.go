@@ -78,6 +78,8 @@ type process struct {
 	busyUntil time.Duration
 	// shown is the last height that it has been shown before that was final.
 	shown uint64
+	// signatures leave once the present step is over.
+	signatures []func()
 
 	offered   uint64
 	offeredAt time.Duration
@@ -189,6 +191,9 @@ func (n *node) step() {
 	next, err := n.replica.Advance()
 	n.pausedUntil = max(n.pausedUntil, n.now+n.syncing())
 	n.advancing = false
+	for ; len(n.signatures) > 0 && err == nil; n.signatures = n.signatures[1:] {
+		n.signatures[0]()
+	}
 	switch {
 	case err != nil:
 		n.stopWith(err)
@@ -263,6 +268,8 @@ func (n *node) RoundTrip(peer order.NodeKey) time.Duration {
 		return 2*(n.delay+n.distanceTo(other)) + other.queueing
 	}
 }
+
+func (n *node) SendWithin(to order.NodeKey, encoded []byte, _ time.Duration) { n.Send(to, encoded) }
 
 func (n *node) Send(to order.NodeKey, encoded []byte) {
 	if len(n.lastSent) == 0 || &encoded[0] != &n.lastSent[0] {

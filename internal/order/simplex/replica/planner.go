@@ -20,6 +20,8 @@ const (
 	// changes and their backlogs end.
 	optionalAfter = 5 * time.Second
 	unsettledFor  = 30 * time.Second
+	// placingFor bounds the wait for a new ledger's first leader to be well placed.
+	placingFor = 4 * time.Second
 )
 
 // planner decides when the lead should move although the leader has not failed. It runs when the replica does, and sets an alarm
@@ -62,7 +64,7 @@ func (r *Replica) Lead() order.Lead {
 func (r *Replica) plan() (next time.Duration) {
 	p := &r.planner
 	if r.seat == guest || !r.placed() {
-		p.steadySince = 0
+		p.steadySince, p.Placing, r.placingUntil = 0, false, 0
 		return 0
 	}
 	p.steadySince = cmp.Or(p.steadySince, r.now)
@@ -73,7 +75,7 @@ func (r *Replica) plan() (next time.Duration) {
 		r.review()
 	}
 	r.pursue()
-	if p.stale || p.move.at != 0 || p.steadySince != 0 && p.reviewedAt < p.steadySince+steadyFor {
+	if p.stale || p.Placing || p.move.at != 0 || p.steadySince != 0 && p.reviewedAt < p.steadySince+steadyFor {
 		return cmp.Or(p.reviewedAt, r.now) + reviewEvery
 	}
 	return 0
@@ -86,11 +88,27 @@ func (r *Replica) review() {
 	chart := r.chart()
 	seats := r.successors(chart)
 	p.Reach, p.Heirless = chart.Reach(r.Leader()), len(seats) == 0 || !r.quorumIsUp()
+	p.Placing = r.now < r.placingUntil && r.isPlacing(chart)
+	if !p.Placing {
+		r.placingUntil = 0
+	}
 	next := r.chooseMove(chart, seats)
 	if next.at != 0 && p.move.at != 0 && next.heir == p.move.heir {
 		next.at = min(next.at, p.move.at)
 	}
 	p.move = next
+}
+
+// isPlacing reports whether a new ledger still has its first leader, and may yet find a better placed one.
+func (r *Replica) isPlacing(chart *placement.Map) bool {
+	if r.term > 0 || r.config.Height > 0 || r.rejoin.height >= voteWindow {
+		return false
+	}
+	unmeasured := false
+	for seat := range r.keys {
+		unmeasured = unmeasured || !r.fits(r.peers[seat].survey) || chart.Reach(seat) == 0
+	}
+	return chart.Reach(preferredSeat) == 0 || r.far() && unmeasured || r.ownVerdict().better != 0
 }
 
 func (r *Replica) chooseMove(chart *placement.Map, seats []int) move {
@@ -107,7 +125,7 @@ func (r *Replica) chooseMove(chart *placement.Map, seats []int) move {
 		crowds[preferredSeat] = -1 // Operators have spread the first seats over their hosts.
 		slices.SortStableFunc(seats, func(a, b int) int { return crowds[a] - crowds[b] })
 	}
-	rested := slices.DeleteFunc(slices.Clone(seats), func(seat int) bool { return r.isResting(seat) || r.isJustBack(seat) })
+	rested := slices.DeleteFunc(slices.Clone(seats), func(seat int) bool { return r.isResting(seat) || !r.isSteady(seat) })
 	if leader == r.seat && r.planner.aside != order.Unchanged {
 		return move{append(rested, seats...)[0], r.planner.aside, r.now}
 	}
@@ -122,7 +140,7 @@ func (r *Replica) chooseMove(chart *placement.Map, seats []int) move {
 			return move{seat, order.FirstSeat, r.now + optionalAfter}
 		case seat == preferredSeat:
 			return move{seat, order.FirstSeat, r.now}
-		case r.planner.Cause != order.Replaced || r.now >= r.ledSince+unsettledFor:
+		default:
 			return move{seat, order.LessCrowded, r.now + optionalAfter}
 		}
 	}
@@ -138,13 +156,12 @@ func (r *Replica) isOwedTheLead(chart *placement.Map, seat int) bool {
 	return chart.Better(seat, r.seat) || r.backers(seat) >= r.set.Witnesses()
 }
 
-// isJustBack reports whether a seat was cut off until lately. It may not know yet how far behind it is, or have its links again.
-func (r *Replica) isJustBack(seat int) bool {
-	backAt := r.peers[seat].backAt
-	return backAt != 0 && r.now < backAt+2*steadyFor
+// unsettle follows a fault. Founders that start one after another are none, and leave no backlog.
+func (r *Replica) unsettle() {
+	if r.number > 0 || r.finalized.height >= voteWindow {
+		r.unsettledUntil = r.now + unsettledFor
+	}
 }
-
-func (r *Replica) unsettle() { r.unsettledUntil = r.now + unsettledFor }
 
 func (r *Replica) isUnsettled() bool { return r.now < r.unsettledUntil }
 

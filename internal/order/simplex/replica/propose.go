@@ -78,7 +78,7 @@ func (r *Replica) propose() {
 		r.spread()
 	}
 	r.proposal.Finalized = r.unspread().Finalized
-	r.broadcast(r.proposal)
+	r.announce(r.proposal)
 	r.offers[r.seat] = offer{block, hashBlock(block), skipped != nil}
 	r.expect(slot)
 }

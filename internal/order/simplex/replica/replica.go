@@ -39,6 +39,7 @@ const guest = limits.MostSeats
 // Host is everything outside a replica but its log. No method may call back into the replica.
 type Host interface {
 	order.Network
+	order.LazyNetwork
 	// Now is a monotonic clock that is above zero.
 	Now() time.Duration
 	Sign(identity.Digest) ([]byte, error)
@@ -90,9 +91,11 @@ type Replica struct {
 	planner    planner
 	transfer   transfer
 	pace
-	// toPeers is the round trip to the other ledgers. unsettledUntil is a while after a seat last fell behind or came back.
+	// toPeers is the round trip to the other ledgers. unsettledUntil is a while after a seat last failed, fell behind or came back.
 	toPeers        floor
 	unsettledUntil time.Duration
+	// placingUntil is 0 once it has found the first leader well placed, or has given up waiting for that.
+	placingUntil time.Duration
 	// spent is the price of all that has been read and sent since the last message came.
 	spent budget.Cost
 	// announced is what everyone was last told of this replica.
@@ -102,6 +105,8 @@ type Replica struct {
 	hadSeat bool
 	// opensAt is the height from which it uses open slots, or 0 while the format has none.
 	opensAt uint64
+	// recording says that signatures of the application wait for the next Advance.
+	recording bool
 	epoch
 }
 
@@ -125,12 +130,13 @@ type peer struct {
 	copyUntil time.Duration
 	// turnAt ranks it as a source of blocks: the earliest is asked first.
 	turnAt time.Duration
-	trip   floor
-	// backAt is when it last spoke after an absence.
-	backAt time.Duration
-	// survey is its latest, or nil. rest is this replica's own record of it.
-	survey *survey
-	rest   rest
+	// ping is its round trip as of this step, and trip is the least of late.
+	ping time.Duration
+	trip floor
+	// survey is its latest, or nil. The rest is this replica's own record of it.
+	survey    *survey
+	rest      rest
+	probation probation
 }
 
 // epoch is the state that a handover ends.
@@ -151,6 +157,8 @@ type epoch struct {
 	voter
 	proposer
 	timer
+	hush
+	overtakings
 	ballots ballots
 	turnout [limits.MostSeats][kinds]turnout
 	rejoin  rejoin
@@ -166,6 +174,7 @@ func New(config Config) (*Replica, error) {
 		config.Budget = budget.New(func() time.Time { return time.Time{}.Add(config.Host.Now()) })
 	}
 	r := &Replica{config: config, host: config.Host, log: config.Log, now: config.Host.Now(), delivered: config.Height}
+	r.placingUntil = r.now + placingFor
 	r.backoff = 1 // It knows nothing yet of how fast its peers start.
 	r.enter(config.Validators)
 	r.resumeTerm(r.log.Pledge().GetTerm())
@@ -198,6 +207,7 @@ func (r *Replica) enter(set *wire.ValidatorSet) {
 	if r.finalized.slot > r.notarized.slot {
 		r.notarized = r.finalized
 	}
+	r.widenCore()
 	r.mayHaveInput = true
 	r.greet = true
 }
@@ -219,6 +229,10 @@ func (r *Replica) receive(from order.NodeKey, seat int, m *Message) {
 		if !r.learn(m.Finalized) || !r.learn(m.Notarized) || !r.learn(m.Skipped) || !r.receiveProposal(seat, m) {
 			r.shun(seat)
 			return
+		}
+		if seat == r.Leader() {
+			r.noteSigners(m.Notarized)
+			r.noteSigners(m.Finalized)
 		}
 		r.receiveVote(seat, m.Notarize)
 		r.receiveVote(seat, m.Finalize)
@@ -282,6 +296,9 @@ func (r *Replica) Advance() (time.Duration, error) {
 	var planAt, silenceAt time.Duration
 	for again := true; again && r.err == nil; {
 		r.now = r.host.Now()
+		r.readPings()
+		r.noteLapses()
+		r.trip = r.measureTrip()
 		r.lag = r.measureLag()
 		r.noteFormat()
 		r.adoptPending()
@@ -297,16 +314,20 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.watch()
 		r.vote()
 		r.anticipate()
+		r.finalize()
 		again = r.cast()
+		r.sendProposal(new(simplexpb.Message))
 	}
+	r.recording = false
 	if r.fail(r.log.Err()) {
 		return 0, r.err
 	}
 	r.fetch()
+	lullAt := r.watchLull()
 	if r.announced != r.standing() {
 		r.broadcast(new(simplexpb.Message))
 	}
-	return earliest(r.alarm, r.fetcher.at, r.forceAt, r.rejoin.resumeAt, planAt, silenceAt), r.err
+	return earliest(r.alarm, r.fetcher.at, r.forceAt, r.finalizeBy, r.rejoin.resumeAt, planAt, silenceAt, lullAt), r.err
 }
 
 // CaughtUp reports whether the replica has delivered up to a tip that its peers proved after it started.

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
@@ -36,27 +34,47 @@ func (r *Replica) far() bool {
 
 // route sends this replica's votes to those who count them. Everyone counts skips, since the leader is then in doubt.
 func (r *Replica) route(m *simplexpb.Message) {
-	if m.Skip != nil || r.far() {
+	switch {
+	case m.Skip == nil && r.quiet():
+		r.routeQuietly(m)
+	case m.Skip != nil || r.far():
 		r.broadcast(m)
-		return
-	}
-	var encoded []byte
-	for seat, key := range r.keys {
-		if seat != r.seat && (seat == r.Leader() || r.now < r.peers[seat].copyUntil) {
-			if encoded == nil {
-				encoded = r.encode(m)
-			}
-			r.host.Send(key, encoded)
-		}
+	default:
+		r.sendTo(m, 0, r.countsVotes)
 	}
 }
 
-// spread has the leader send out the certificates that did not go with a proposal. It comes before the leader's own
-// sync, so that everyone syncs at the same time.
-func (r *Replica) spread() {
-	if r.Leader() == r.seat && (r.notarized.slot > r.spreadNotarized || r.finalized.slot > r.spreadFinalized) {
-		r.broadcast(r.unspread())
+// countsVotes reports whether a seat leads, or has lately nudged.
+func (r *Replica) countsVotes(seat int) bool {
+	return seat == r.Leader() || r.now < r.peers[seat].copyUntil
+}
+
+// sendTo sends a message to some of the other seats, at once or within a time.
+func (r *Replica) sendTo(m *simplexpb.Message, within time.Duration, includes func(seat int) bool) {
+	var encoded []byte
+	for seat, key := range r.keys {
+		if seat == r.seat || !includes(seat) {
+			continue
+		}
+		if encoded == nil {
+			encoded = r.encode(m)
+		}
+		r.host.SendWithin(key, encoded, within)
 	}
+}
+
+// spread has the leader send out the certificates that did not go with a proposal, and will not go with the next. It comes before
+// the leader's own sync, so that everyone syncs at the same time.
+func (r *Replica) spread() {
+	if r.hasUnspread() && !r.lulled() {
+		m := r.unspread()
+		m.Finalize, r.unsentFinalize = r.unsentFinalize, nil
+		r.broadcast(m)
+	}
+}
+
+func (r *Replica) hasUnspread() bool {
+	return r.Leader() == r.seat && (r.notarized.slot > r.spreadNotarized || r.finalized.slot > r.spreadFinalized)
 }
 
 // unspread returns the certificates that the leader has yet to send to everyone, and takes them as sent.
@@ -91,7 +109,7 @@ func (r *Replica) broadcast(m *simplexpb.Message) {
 func (r *Replica) encode(m *simplexpb.Message) []byte {
 	own := r.standing()
 	m.Version, m.Epoch, m.Wish, m.Abstaining, m.SyncMs = limits.OrderVersion, r.number, own.wish, own.abstaining, own.syncMs
-	encoded, err := proto.Marshal(m)
+	encoded, err := m.MarshalVT()
 	if err != nil {
 		panic(fmt.Sprintf("simplex: encoding a message: %v", err))
 	}

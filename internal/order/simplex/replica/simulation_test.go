@@ -43,7 +43,7 @@ func TestSimulationOverSites(t *testing.T) {
 		w := newSizedWorld(seed)
 		w.scattered = true
 		for _, n := range w.nodes {
-			n.site = pick(w, []byte("LFAV"))
+			n.site, n.gap = pick(w, []byte("LFAV")), time.Duration(seed%2)*20*time.Millisecond
 		}
 		return w
 	})

@@ -13,8 +13,10 @@ import (
 )
 
 // Terms go round only among the seats that are fit to lead: those that are up and willing, that have not just lost the lead, and
-// than which no such seat is better placed. Each validator works that out for itself. They nearly always agree, and where they
-// do not, the election takes the wish of one of them.
+// than which no such seat is better placed. Steady ones come first (steady.go).
+//
+// Each validator works that out for itself. They nearly always agree, and where they do not, the election takes the wish of one
+// of them.
 //
 // A wish for a term also counts for every term before it, so liars can stop the lead at a seat on the way. A validator that finds
 // a new leader unfit wishes for the next at once, and the lead moves on a delay later.
@@ -95,7 +97,11 @@ func (r *Replica) successors(chart *placement.Map) []int {
 			able = append(able, seat)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(able), func(seat int) bool { return isOutdone(chart, seat, able) })
+	able = slices.DeleteFunc(slices.Clone(able), func(seat int) bool { return isOutdone(chart, seat, able) })
+	if slices.ContainsFunc(able, r.isSteady) {
+		return slices.DeleteFunc(able, func(seat int) bool { return !r.isSteady(seat) })
+	}
+	return able
 }
 
 // lastTurn returns the seat after which the turns go on. If the first seat goes again soon after it was given the lead back, that

@@ -54,9 +54,9 @@ func (r *Replica) backers(seat int) (seats int) {
 func (r *Replica) resurvey(willing bool) {
 	next := &survey{Survey: placement.Survey{Trips: make([]time.Duration, len(r.keys))}, willing: willing, verdict: r.ownVerdict()}
 	next.former = r.formerSeat()
-	for seat, key := range r.keys {
+	for seat := range r.keys {
 		if seat != r.seat {
-			next.Trips[seat] = coarse(r.peers[seat].trip.follow(r.now, r.config.Pace.RoundTrip(key)))
+			next.Trips[seat] = coarse(r.peers[seat].trip.follow(r.now, r.peers[seat].ping))
 		}
 		if r.now < r.peers[seat].rest.until {
 			next.resting |= 1 << seat

@@ -9,8 +9,8 @@ import (
 )
 
 // Half the timeout allows for what a block needs: the gap before it, three round trips and a sync (lag.go). The gap also
-// shows how busy the machines are, so it and the sync count for more. The timeout doubles with each change of leader, and
-// halves again with each finalization.
+// shows how busy the machines are, so it and the sync count for more. The timeout doubles as leaders go, three times for
+// each f + 1 of them, since f liars in a row say nothing of how long a block needs. It halves again with each finalization.
 //
 // It is never learned from how long blocks take. A leader that gathers the votes could draw out any such wait, and so
 // win itself patience.
@@ -27,9 +27,12 @@ const (
 
 // pace is what a replica has learned of how fast its ledger is.
 type pace struct {
-	// syncTime is that of its own disk, and lag is from measureLag.
-	syncTime, lag time.Duration
-	backoff       int
+	// syncTime is that of its own disk, lag is from measureLag, and trip from measureTrip.
+	syncTime, lag, trip time.Duration
+	// lookedAt is when it last looked for lapses, and troubledAt when it last had one itself.
+	lookedAt, troubledAt time.Duration
+	// backoff counts the changes of leader that finalizations have not undone.
+	backoff int
 	// inheritance is that time. It is granted until a block above inheritedHeight is final.
 	inheritance     time.Duration
 	inheritedHeight uint64
@@ -70,10 +73,14 @@ func (r *Replica) expect(slot uint64) {
 	r.due = max(r.due, slot)
 }
 
+// termsPerDoubling is 1 for up to nine seats.
+func (r *Replica) termsPerDoubling() int { return (r.set.Witnesses() + 2) / 3 }
+
 func (r *Replica) timeout() time.Duration {
-	doubled := min(r.usualTimeout()<<r.backoff, greatestTimeout)
-	if r.backoff > usualBackoff {
-		doubled = greatestTimeout << (r.backoff - usualBackoff)
+	doublings := min(r.backoff/r.termsPerDoubling(), greatestBackoff) // The ledger may have shrunk.
+	doubled := min(r.usualTimeout()<<doublings, greatestTimeout)
+	if doublings > usualBackoff {
+		doubled = greatestTimeout << (doublings - usualBackoff)
 	}
 	return max(doubled, 6*r.lag) + r.inheritance + r.detour()
 }
@@ -226,7 +233,7 @@ func (r *Replica) noteFinalization() {
 	if r.finalized.height > r.inheritedHeight {
 		r.inheritance = 0
 	}
-	r.backoff, r.expired = max(r.backoff-1, 0), r.expired && r.wish > r.term
+	r.backoff, r.expired = max(r.backoff-r.termsPerDoubling(), 0), r.expired && r.wish > r.term
 	r.restartTimer()
 	if r.Leader() != r.seat {
 		r.headStart = r.now - r.peers[r.Leader()].heard
@@ -236,8 +243,8 @@ func (r *Replica) noteFinalization() {
 func (r *Replica) noteNewTerm() {
 	// The new leader may need this replica's votes, and the old one may have stretched its wait for the blocks that it lacks.
 	r.fetcher.at = min(r.fetcher.at, r.now+fetchGrace)
-	if r.backoff < usualBackoff || r.expired {
-		r.backoff = min(r.backoff+1, greatestBackoff)
+	if terms := r.termsPerDoubling(); r.backoff < usualBackoff*terms || r.expired {
+		r.backoff = min(r.backoff+1, greatestBackoff*terms)
 	}
 	r.headStart, r.expired, r.roll = 0, false, rollCall{}
 	r.inheritance, r.inheritedHeight = 0, r.notarized.height
@@ -246,6 +253,7 @@ func (r *Replica) noteNewTerm() {
 		r.inheritance = min(r.inheritance+time.Duration(size)*perInheritedByte, greatestTimeout/2)
 		hash, _ = r.log.Parent(hash)
 	}
+	r.widenCore()
 	r.greet = true // The old leader may have kept votes or certificates to itself.
 	r.restartTimer()
 }

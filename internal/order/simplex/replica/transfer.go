@@ -93,6 +93,7 @@ func (r *Replica) followTerm(ended uint64) {
 		r.planner.Cause = r.transfer.cause
 	case r.caughtUp:
 		r.planner.Cause = order.Replaced
+		r.unsettle()
 	}
 	if r.term >= r.transfer.to || r.term < ended {
 		r.transfer = transfer{}

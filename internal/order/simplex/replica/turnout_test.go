@@ -32,7 +32,7 @@ func TestTheRoundTripIsThatOfTheSeatsWhichVote(t *testing.T) {
 				t.Errorf("when %s, it is %v", name, w.seats[1].replica.roundTrip())
 			}
 			w.heal()
-			if w.run(2 * time.Second); w.seats[1].replica.roundTrip() != near {
+			if w.run(2*time.Second + leastProbation); w.seats[1].replica.roundTrip() != near {
 				t.Errorf("after %s, it stays at %v", name, w.seats[1].replica.roundTrip())
 			}
 		})

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
@@ -13,8 +14,9 @@ import (
 type voter struct {
 	// The latest slots in which it has voted for a block, and to skip.
 	voted, skippedSlot uint64
-	// finalizing is the latest block that it has voted to finalize.
+	// finalizing is the latest block that it has decided to finalize. Until it has cast that vote, finalizeBy is when it must.
 	finalizing statement
+	finalizeBy time.Duration
 	// reserved is the slot up to which its synced pledge allows it to have voted for a block. The pledge from before a
 	// restart allowed that up to forfeited, so it never votes for a block there.
 	reserved, forfeited uint64
@@ -71,6 +73,7 @@ func (r *Replica) receiveProposal(seat int, m *Message) bool {
 	if block := m.Proposal; block.GetSlot() <= r.offers[seat].GetSlot() || block.Epoch != r.number || block.Height <= r.tip {
 		return true
 	}
+	r.noteOvertaking(seat, offer{Block: m.Proposal, hash: m.hash}.statement())
 	if isEarly(m) {
 		r.keepEarly(seat, offer{Block: m.Proposal, hash: m.hash})
 		r.takeUpEarly()
@@ -152,9 +155,9 @@ func (r *Replica) vote() {
 	} else {
 		r.voteAhead()
 	}
-	if n := r.notarized; n.slot > max(r.finalizing.slot, r.finalized.slot, r.skippedSlot) && r.maySign(n.slot) && r.holds(n) {
-		r.finalizing = n.statement
-		r.intend(&simplexpb.Statement{Kind: finalize, Slot: n.slot, Height: n.height, Hash: n.hash[:]})
+	if n := r.notarized; n.slot > max(r.finalizing.slot, r.finalized.slot, r.skippedSlot) && r.finalizeBy == 0 &&
+		r.maySign(n.slot) && r.holds(n) {
+		r.finalizing, r.finalizeBy = n.statement, r.now+min(r.config.Pace.Gap(), longestHold)
 	}
 	if r.givesUp(slot) && r.maySign(slot) {
 		if last := r.signed[skip].GetStatement(); last.GetSlot() != slot || last.GetSince() != r.notarized.slot {
@@ -220,15 +223,22 @@ func (r *Replica) sync() bool {
 	return true
 }
 
-func (r *Replica) needsSync(s *simplexpb.Statement) bool {
-	return s.Kind != notarize || s.Slot > r.reserved
+// mustSync reports whether the pledge on disk does not cover the intended votes.
+func (r *Replica) mustSync() bool {
+	return slices.ContainsFunc(r.intended, func(s *simplexpb.Statement) bool { return s.Kind != notarize || s.Slot > r.reserved })
 }
 
 // cast makes sure that the disk covers the intended votes, and only then signs, sends and counts them. It reports
 // whether there were any.
 func (r *Replica) cast() bool {
-	if len(r.intended) == 0 || slices.ContainsFunc(r.intended, r.needsSync) && !r.sync() {
+	if len(r.intended) == 0 {
 		return false
+	}
+	if r.mustSync() {
+		r.sendProposal(new(simplexpb.Message))
+		if !r.sync() {
+			return false
+		}
 	}
 	var votes [kinds]*simplexpb.Vote
 	for _, s := range r.intended {

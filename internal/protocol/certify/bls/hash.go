@@ -28,10 +28,11 @@ type message struct {
 var hashes, _ = lru.New[message, Hashed](256) // fails only for a size below 1
 
 // Hash maps a message to the curve.
-func Hash(suite Suite, text []byte) Hashed { return hashAll(suite, [][]byte{text})[0] }
+func Hash(suite Suite, text []byte) Hashed { return hashAll(suite, [][]byte{text}, nil)[0] }
 
-// hashAll maps several messages to the curve, in less time than one after another would take.
-func hashAll(suite Suite, texts [][]byte) []Hashed {
+// hashAll maps several messages to the curve, in less time than one after another would take. It also raises some other
+// elements for their roots, in lanes that would be idle.
+func hashAll(suite Suite, texts [][]byte, others []fp.Element) []Hashed {
 	all := make([]Hashed, len(texts))
 	var unknown []int
 	var halves []fp.Element
@@ -43,7 +44,7 @@ func hashAll(suite Suite, texts [][]byte) []Hashed {
 			unknown, halves = append(unknown, i), append(halves, two...)
 		}
 	}
-	mapped := mapToIsogenous(halves)
+	mapped := mapToIsogenous(halves, others)
 	for n, i := range unknown {
 		// The isogeny keeps sums, so it is applied once. The formula for a sum is the same on both curves, unless the
 		// points are equal, and finding a message for which they are would break SHA-256.
@@ -68,14 +69,16 @@ var rootOfMinusZ = func() fp.Element {
 
 // mapToIsogenous is the simplified SWU map to y² = g(x) = x³ + Ax + B. The library's is slower, since it divides, and
 // raises to its fixed power bit by bit, for one element at a time.
-func mapToIsogenous(elements []fp.Element) []curve.G1Jac {
+func mapToIsogenous(elements, others []fp.Element) []curve.G1Jac {
 	candidates, powers := make([]candidate, len(elements)), make([]fp.Element, len(elements))
 	for i, u := range elements {
 		c := firstCandidate(u)
 		powers[i].Square(&c.cube).Mul(&powers[i], &c.cube).Mul(&powers[i], &c.g)
 		candidates[i] = c
 	}
+	powers = append(powers, others...)
 	raiseForRoots(powers)
+	copy(others, powers[len(elements):])
 	points := make([]curve.G1Jac, len(elements))
 	for i, c := range candidates {
 		points[i] = c.point(&powers[i])

@@ -31,8 +31,8 @@ const (
 )
 
 // decompress returns the points of the curve that the bytes are the one encoding of. It refuses infinity, and returns that
-// in the place of whatever it refuses.
-func decompress(compressed [][]byte) []curve.G1Affine {
+// in the place of whatever it refuses. The function must do what raiseForRoots does.
+func decompress(compressed [][]byte, raise func([]fp.Element)) []curve.G1Affine {
 	points := make([]curve.G1Affine, len(compressed))
 	squares, four := make([]fp.Element, len(compressed)), fp.NewElement(4)
 	for i, encoded := range compressed {
@@ -46,7 +46,7 @@ func decompress(compressed [][]byte) []curve.G1Affine {
 		}
 	}
 	powers := slices.Clone(squares)
-	raiseForRoots(powers)
+	raise(powers)
 	for i := range points {
 		y := points[i].Y.Mul(&powers[i], &squares[i])
 		if y.IsZero() || !powers[i].Square(y).Equal(&squares[i]) {
@@ -62,7 +62,7 @@ func decompress(compressed [][]byte) []curve.G1Affine {
 // its subgroup, so the parts are spared that.
 func Add(signatures [][]byte) []byte {
 	var sum curve.G1Jac
-	for _, point := range decompress(signatures) {
+	for _, point := range decompress(signatures, raiseForRoots) {
 		if point.IsInfinity() {
 			return nil
 		}

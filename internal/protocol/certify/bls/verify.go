@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 )
 
 // Claim says that the signers signed a message. With no signers, it is false.
@@ -26,7 +27,8 @@ func Verify(suite Suite, claims []Claim) []bool {
 	for i, claim := range claims {
 		texts[i], compressed[i] = claim.Message, claim.Signature
 	}
-	hashed, signatures := hashAll(suite, texts), decompress(compressed)
+	var hashed []Hashed
+	signatures := decompress(compressed, func(squares []fp.Element) { hashed = hashAll(suite, texts, squares) })
 	verdicts, equations := make([]bool, len(claims)), make([]equation, 0, len(claims))
 	var points []curve.G1Affine
 	var weights []uint64

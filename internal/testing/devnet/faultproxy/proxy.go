@@ -186,8 +186,9 @@ func (r *route) collect(ctx context.Context, source net.Conn, inFlight chan<- ch
 	defer close(inFlight)
 	buffer := buffers.Get().(*[chunkBytes]byte)
 	var (
-		known *rules
-		delay time.Duration
+		known   *rules
+		delay   time.Duration
+		lastDue time.Time
 	)
 	for {
 		size, err := source.Read(buffer[:])
@@ -198,9 +199,13 @@ func (r *route) collect(ctx context.Context, source net.Conn, inFlight chan<- ch
 			known, delay = rules, rules.delay(r.from, r.to)
 		}
 		next := chunk{bytes: buffer[:size]}
-		if delay > 0 {
-			next.due = time.Now().Add(delay)
+		if wait := delay + known.resending(r.from, r.to, size); wait > 0 {
+			next.due = time.Now().Add(wait)
 		}
+		if !next.due.IsZero() && next.due.Before(lastDue) { // It cannot overtake.
+			next.due = lastDue
+		}
+		lastDue = next.due
 		if size <= smallBytes {
 			next.bytes = bytes.Clone(next.bytes)
 		} else {

@@ -1,10 +1,13 @@
 package faultproxy
 
 import (
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/fault"
 	"harbourline.example/calltree/internal/testing/geography"
 )
 
@@ -55,6 +58,16 @@ func Within(ledger string, lowSeats int) Partition {
 	}
 }
 
+// Links cuts single links, in both directions.
+func Links(links []fault.Link) Partition {
+	cut := map[[2]Place]bool{}
+	for _, l := range links {
+		a, b := Place(l[0]), Place(l[1])
+		cut[[2]Place{a, b}], cut[[2]Place{b, a}] = true, true
+	}
+	return func(from, to Place) bool { return cut[[2]Place{from, to}] }
+}
+
 // Outage cuts a site off from all the others.
 func Outage(layout *geography.Layout, site string) Partition {
 	return func(from, to Place) bool { return (from.site(layout) == site) != (to.site(layout) == site) }
@@ -65,8 +78,10 @@ type rules struct {
 	partitions                   []Partition
 	withinLedger, betweenLedgers time.Duration
 	// layout, if it is set, takes the place of those two.
-	layout   *geography.Layout
-	replaced chan struct{}
+	layout *geography.Layout
+	// lossPercent is how many in a hundred of the packets to and from a validator are lost.
+	lossPercent map[Place]float64
+	replaced    chan struct{}
 }
 
 func (r *rules) drops(from, to Place) bool {
@@ -83,6 +98,25 @@ func (r *rules) delay(from, to Place) time.Duration {
 	return r.betweenLedgers
 }
 
+// resending is how much later lost packets make a write arrive.
+func (r *rules) resending(from, to Place, bytes int) time.Duration {
+	percent := max(r.lossPercent[from], r.lossPercent[to])
+	if percent == 0 {
+		return 0
+	}
+	return geography.Resending(bytes, 2*r.delay(from, to), func() bool { return 100*rand.Float64() < percent })
+}
+
+// Lose delays a validator's traffic as TCP would if a share of its packets were lost, until the next Heal.
+func (p *Proxy) Lose(place Place, percent float64) {
+	p.change(func(r *rules) {
+		before := r.lossPercent
+		r.lossPercent = map[Place]float64{}
+		maps.Copy(r.lossPercent, before)
+		r.lossPercent[place] = percent
+	})
+}
+
 // Cut adds partitions to those in force.
 func (p *Proxy) Cut(partitions ...Partition) {
 	p.change(func(r *rules) { r.partitions = slices.Concat(r.partitions, partitions) })
@@ -91,9 +125,9 @@ func (p *Proxy) Cut(partitions ...Partition) {
 // Drops reports whether a partition in force lies between two validators.
 func (p *Proxy) Drops(from, to Place) bool { return p.rules.Load().drops(from, to) }
 
-// Heal ends every partition.
+// Heal ends every partition and loss.
 func (p *Proxy) Heal() {
-	p.change(func(r *rules) { r.partitions = nil })
+	p.change(func(r *rules) { r.partitions, r.lossPercent = nil, nil })
 }
 
 // Delay sets the one-way delay between validators of one ledger, and between those of different ledgers.

@@ -41,6 +41,7 @@ func TestEveryDealIsWholeOrNamedAsSplitAmongHazards(t *testing.T) {
 		"rivals":      {Hazards{Rivals: true}, []string{"superseded rivals"}},
 		"settlements": {Hazards{Settlements: true}, []string{"fences", "guesses", "settled commits"}},
 		"governance":  {Hazards{Governance: true, Thief: true}, append(governed, "replayed calls")},
+		"approvers":   {Hazards{Approvers: true}, []string{"cuts that lost a change of approvers"}},
 		"faulty peer": {Hazards{Faulty: true}, []string{"false claims", "settlements with no expulsion"}},
 		"together":    {everyHazard, nil},
 	} {
@@ -88,7 +89,7 @@ func TestSeedsThatHaveFoundBugs(t *testing.T) {
 	t.Parallel()
 	together := Hazards{Expiry: true, Rivals: true, Settlements: true}
 	for seed, hazards := range map[uint64]Hazards{
-		19: {Expiry: true}, 200116: {Expiry: true}, 200217: {Expiry: true}, 2874: {},
+		19: {Expiry: true}, 591: {Expiry: true}, 200116: {Expiry: true}, 200217: {Expiry: true}, 2874: {},
 		788: together, 891: together, 1628: together, 200302: together,
 		1831: {Faulty: true}, 102235: {Faulty: true},
 		1034: {Timers: true}, 1035: {Timers: true, Expiry: true, Rivals: true, Settlements: true, Faulty: true},

@@ -27,6 +27,8 @@ type deal struct {
 	answered bool
 	// guessed says that some ledger's operators have aborted an attempt of it.
 	guessed bool
+	// unheeding are the ledgers that guessed so although a participant had applied it, which they had expelled and so did not ask.
+	unheeding []*node
 	// certified says that its root has committed it in some block, which may have been lost.
 	certified bool
 	// slandered says that the faulty peer has shown its root a false commit of it.

@@ -159,8 +159,8 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 		if runs == "" && !slices.Contains(droppers, p.at.name) {
 			unnamed = append(unnamed, p.at.name)
 		}
-		overruled := d.guessed && p.at == d.parts[0].at // A guess may differ from the root, but from no other ledger.
-		if !p.at.lossy && !overruled {
+		overruled := d.guessed && p.at == d.parts[0].at // A guess may differ from the root, but from no ledger that it asked.
+		if !p.at.lossy && !overruled && !slices.Contains(d.unheeding, p.at) {
 			onHealthy[runs != ""] = true
 		}
 	}

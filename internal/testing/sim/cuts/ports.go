@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -83,9 +84,10 @@ func (w *world) bookings(n *node, ids []port.ID) []wire.Booking {
 	return w.askPort(n, &wire.PortQuery{Action: &wire.PortQuery_Bookings{Bookings: asked}}).Bookings
 }
 
-// audit cancels orphaned holds, and has the ledger order what the outside system has done already.
+// audit cancels orphaned holds, and has the ledger order what the outside system has done already. The operators name the
+// deals of those confirms, except in a world with timers, where a part's name does not give its deal's id.
 func (w *world) audit(n *node) *wire.PortRepair {
-	repair, split := &wire.PortRepair{Port: contractName}, map[port.ID]bool{}
+	repair, split := &wire.PortRepair{Port: contractName, AllNamed: true}, map[port.ID]bool{}
 	for _, open := range w.askPort(n, &wire.PortQuery{Action: &wire.PortQuery_OpenAfter{}}).Open {
 		split[port.ID(open.Order.Id)] = true
 	}
@@ -96,6 +98,10 @@ func (w *world) audit(n *node) *wire.PortRepair {
 		case state == port.Confirmed && booking != wire.Booking_BOOKING_BOOKED:
 			w.tally["confirms that a cut had lost"]++
 			order.Verb = uint32(port.Confirm)
+			if id, _, _ := strings.Cut(n.outside.parts[ids[i]], "-"); !w.Timers {
+				root := w.deal(id).parts[0].at.name
+				repair.Paid = append(repair.Paid, &wire.NamedOrder{Root: root, Signers: []string{submitter}, Call: id})
+			}
 		case state == port.Held:
 			w.tally["orphaned holds"]++
 		case !split[ids[i]]:
@@ -139,8 +145,8 @@ func (n *node) unfinishedPort() error {
 	return n.outside.Check(n.View().Ports[0])
 }
 
-// judgePort demands that a client is told that an order is booked just if it is. A ledger that has lost nothing has also booked
-// just the parts that it has committed.
+// judgePort demands that a client is told that an order is booked just if it is, and that no part is paid twice. A ledger that
+// has lost nothing has also booked just the parts that it has committed.
 func (w *world) judgePort(n *node) error {
 	o, confirms := n.outside, map[string]int{}
 	ids := slices.SortedFunc(maps.Keys(o.named), port.ID.Compare)
@@ -157,6 +163,9 @@ func (w *world) judgePort(n *node) error {
 	}
 	state := n.State()
 	for _, part := range o.parts {
+		if confirms[part] > 1 && !w.Timers {
+			return fmt.Errorf("the outside system of %s has paid the part %s %d times", n.name, part, confirms[part])
+		}
 		if runs := state[contractName+"/runs/"+part]; !n.lossy && runs != fmt.Sprintf("%.d", confirms[part]) {
 			return fmt.Errorf("%s has committed the part %s %q times, and has confirmed it %d times", n.name, part, runs, confirms[part])
 		}

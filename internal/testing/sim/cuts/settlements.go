@@ -126,7 +126,14 @@ func (w *world) noteSettlement(n *node, settlement *wire.Settlement, before []*w
 	switch {
 	case ended == wire.Fate_FATE_ABORTED:
 		w.tally["guesses"]++
-		w.deal(w.dealOf(held.Id)).guessed = true
+		d := w.deal(w.dealOf(held.Id))
+		d.guessed = true
+		if slices.ContainsFunc(d.parts, func(p *part) bool {
+			peer := n.View().Peers[p.at.name]
+			return p.at != root && peer != nil && peer.Expelled && p.runs(p.at.State()) != ""
+		}) {
+			d.unheeding = append(d.unheeding, n)
+		}
 	case ended == wire.Fate_FATE_COMMITTED && settlement.Commit:
 		w.tally["settled commits"]++
 	}

@@ -136,7 +136,7 @@ func Multiply(affine []curve.G1Affine, numbers []uint64) []curve.G1Jac {
 // seedTimes returns the digits of the curve's seed, without its sign, times what one digit stands for.
 func seedTimes(digit int8) (digits []choice) {
 	for _, bit := range slices.Backward(curve.LoopCounter[:]) {
-		digits = append(digits, everywhere[bit*digit])
+		digits = append(digits, choice(slices.Repeat([]byte{byte(bit * digit)}, Count)))
 	}
 	return digits
 }

@@ -93,6 +93,36 @@ func TestDotIsRightAndInRangeForTheLargestFactors(t *testing.T) {
 	}
 }
 
+func TestWeaveIsDotOfWhatItPicks(t *testing.T) {
+	s := newSource(t)
+	for range 2000 {
+		var xs, ys [4]vector
+		for i := range xs {
+			xs[i], ys[i] = s.vector(moduli(256)), s.vector(moduli(256))
+		}
+		choose := func(from *[4]vector, picked *vector) (f factor) {
+			first, second := s.IntN(len(from)), s.IntN(len(from))
+			f.offsets = [2]uint16{uint16(first * 8 * limbs * Count), uint16(second * 8 * limbs * Count)}
+			for lane := range f.lanes {
+				f.lanes[lane] = byte(s.IntN(2 * Count))
+			}
+			pick(picked, &from[first], &from[second], &f.lanes)
+			return f
+		}
+		var a, b [2*degree + 1]vector
+		terms := make([]term, 1+s.IntN(2*degree))
+		for i := range terms {
+			terms[i] = term{choose(&xs, &a[i]), choose(&ys, &b[i])}
+		}
+		var got, want vector
+		negative := s.IntN(len(terms) + 1)
+		weave(&got, &xs[0], &ys[0], terms, negative)
+		if dot(&want, &a[negative], &b[negative], len(terms)-negative, &a[0], &b[0], negative, true); got != want {
+			t.Fatalf("%d terms, of which %d are negative, gave %x, want %x", len(terms), negative, got, want)
+		}
+	}
+}
+
 func TestCombineIsExact(t *testing.T) {
 	s := newSource(t)
 	for range 2000 {

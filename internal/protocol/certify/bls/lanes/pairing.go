@@ -36,9 +36,21 @@ type Pair struct {
 }
 
 // evaluation is a pair's part in the loop. At the point (X, Y, Z), a line's value is Z³·R1 - XZ·R0·w² + Y·w³.
-type evaluation struct{ scales, y, scaled vector }
+type evaluation struct{ scaled, y, scales vector }
 
-var lineX = []choice{shifts[0], shifts[2], shifts[3]}
+// timesLine has the formulas for the first and the second line of a vector.
+var timesLine = [2]*[2]formula{timesLineAt(0), timesLineAt(Count / 2)}
+
+func timesLineAt(lane int) *[2]formula {
+	const scaled, y = 0, 1
+	return timesMonomials(func(int) []monomial {
+		return []monomial{
+			{power: 0, re: value{scaled, lane}, im: value{scaled, lane + 1}},
+			{power: 2, re: value{scaled, lane + 2}, im: value{scaled, lane + 3}},
+			{power: 3, re: value{y, 0}, real: true},
+		}
+	})
+}
 
 // Product returns the inverse of the product of the pairings.
 func Product(pairs []Pair) curve.GT {
@@ -60,7 +72,7 @@ func (s *scratch) millerLoop(pairs []Pair) curve.GT {
 	s.f.load(new(curve.GT).SetOne())
 	step := 0
 	for bit := len(curve.LoopCounter) - 2; bit >= 0; bit-- {
-		s.mul(&s.f)
+		s.square()
 		for range 1 + curve.LoopCounter[bit] {
 			for i, pair := range pairs {
 				if !pair.Point.Z.IsZero() {
@@ -77,46 +89,51 @@ func (s *scratch) mulByLine(e *evaluation, lines Lines, step int) {
 	if step%2 == 0 {
 		e.scaled.mul(&lines[step/2], &e.scales)
 	}
-	parts := everywhere[step%2*Count/2:]
-	for t := range 2 {
-		pick(&s.yRe[t], &e.scaled, &e.scaled, &parts[2*t])
-		pick(&s.yIm[t], &e.scaled, &e.scaled, &parts[2*t+1])
-	}
-	pick(&s.yRe[2], &e.y, &e.y, &everywhere[0])
-	s.arrange(lineX)
-	s.sum(len(lineX), 2)
+	s.apply(timesLine[step%2], &e.scaled)
 }
 
 // finalExponentiation raises to the same power as the library's does: (p⁶ - 1)(p² + 1), which leads into the cyclotomic
 // subgroup, and then (x - 1)²(x + p)(x² + p² - 1) + 3, where x is the curve's seed. In that subgroup a conjugate is an inverse.
-// Nearly all the work is in the five powers of x, so the rest is left to the library.
+// The first step and the powers of p are left to the library.
 func (s *scratch) finalExponentiation(f curve.GT) curve.GT {
 	var g, other curve.GT
 	g.Conjugate(&f).Mul(&g, other.Inverse(&f))
 	g.Mul(&g, other.FrobeniusSquare(&g))
 
-	f = g
+	s.f.load(&g)
 	for range 2 {
-		f.Mul(s.toSeed(&f), other.Conjugate(&f))
+		s.toSeed()
+		s.mul(&s.base)
+		s.f.scale(&s.conjugate)
 	}
-	f.Mul(s.toSeed(&f), other.Frobenius(&f))
-	power := s.toSeed(s.toSeed(&f))
-	power.Mul(power, other.FrobeniusSquare(&f)).Mul(power, other.Conjugate(&f))
-	return *power.Mul(power, &g).Mul(power, other.CyclotomicSquare(&g))
+	f = s.f.store()
+	s.toSeed()
+	s.f.scale(&s.conjugate)
+	s.mulBy(other.Frobenius(&f))
+	f = s.f.store()
+	s.toSeed()
+	s.toSeed()
+	s.mulBy(other.FrobeniusSquare(&f))
+	s.mulBy(other.Conjugate(&f))
+	s.mulBy(&g)
+	s.mulBy(other.CyclotomicSquare(&g))
+	return s.f.store()
 }
 
-// toSeed raises an element of the cyclotomic subgroup to the power x, which is negative.
-func (s *scratch) toSeed(g *curve.GT) *curve.GT {
+func (s *scratch) mulBy(g *curve.GT) {
 	s.base.load(g)
-	s.f = s.base
+	s.mul(&s.base)
+}
+
+// toSeed raises f, which is in the cyclotomic subgroup, to the power -x, which is positive. It leaves what f was in base.
+func (s *scratch) toSeed() {
+	s.base = s.f
 	s.f.scale(&s.three)
 	for bit := len(curve.LoopCounter) - 2; bit >= 0; bit-- {
-		s.squareTripled(&s.twos)
+		s.squareTripled()
 		if curve.LoopCounter[bit] != 0 {
 			s.mul(&s.base)
 		}
 	}
 	s.f.scale(&s.third)
-	power := s.f.store()
-	return power.Conjugate(&power)
 }

@@ -10,8 +10,8 @@ import (
 // would on a stack.
 type scratch struct {
 	accumulator
-	base               element
-	twos, three, third vector
+	base                    element
+	three, third, conjugate vector
 
 	ladder ladder
 
@@ -22,11 +22,13 @@ type scratch struct {
 var scratches = sync.Pool{New: func() any {
 	s := new(scratch)
 	zero, one, two, three := fp.Element{}, fp.One(), fp.NewElement(2), fp.NewElement(3)
-	var minusTwo, third, otherRoot fp.Element
+	var minusOne, minusTwo, third, otherRoot fp.Element
+	minusOne.Neg(&one)
 	minusTwo.Neg(&two)
 	third.Inverse(&three)
 	otherRoot.Square(&CubeRoot)
 	s.twos.load(minusTwo, two, minusTwo, two, minusTwo, two)
+	s.conjugate.load(one, minusOne, one, minusOne, one, minusOne)
 	s.three.load(three, three, three, three, three, three)
 	s.third.load(third, third, third, third, third, third)
 	s.ladder.digitsX.load(zero, one, CubeRoot, otherRoot)

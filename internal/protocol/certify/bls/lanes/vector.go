@@ -1,9 +1,9 @@
 // Package lanes does the arithmetic of a BLS12-381 check on eight field elements at a time, with the 52-bit multiplications
 // of AVX-512. It handles only public values. Its arithmetic must not be called unless Available is true.
 //
-// There are three primitives, in vector_amd64.s, and everything else is built from them. An element has 416 bits of room and
-// the modulus p has 381, so no result needs to be reduced fully. A result of dot is below 3p, provided that its products
-// add up to less than 2³⁵p². Only such results are combined, which gives less than 256p, and that only ever feeds a dot.
+// There are four primitives, in vector_amd64.s, and everything else is built from them. An element has 416 bits of room and
+// the modulus p has 381, so no result needs to be reduced fully. A result of dot or weave is below 3p, if its products add
+// up to less than 2³⁵p². Only such results are combined, which gives less than 256p, and that only ever feeds a product.
 package lanes
 
 import (

@@ -13,6 +13,12 @@ var Available = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IF
 //go:noescape
 func dot(z, a, b *vector, m int, c, d *vector, n int, minus bool)
 
+// weave is dot with factors that are picked as they are loaded, from the vectors that begin at xs and at ys. There is at least
+// one term, and the first few are negative.
+//
+//go:noescape
+func weave(z, xs, ys *vector, terms []term, negative int)
+
 // combine sets z to a·x + b·y + 128p, which must be positive. Both a and b are below 100 in size.
 //
 //go:noescape

@@ -1,5 +1,6 @@
 //go:build !purego
 
+#include "go_asm.h"
 #include "textflag.h"
 
 // Z0 to Z15 are the sixteen limbs of a product, which are signed and have twelve bits to spare for carries. A result ends in
@@ -72,6 +73,14 @@ test: \
 #define STORE(i, t, f) VPADDQ CARRY, t, t; VPSRAQ $52, t, CARRY; VPANDQ MASK, t, t; VMOVDQU64 t, (64*i)(DX)
 #define FINISH ZERO(CARRY); LIMBS(STORE); VZEROUPPER
 
+// REDUCE_ALL also adds the modulus to the result, which might otherwise be a little below zero.
+#define REDUCE_ALL \
+	LIMBS(LOAD_MODULUS); \
+	LOAD_MASK; \
+	VPBROADCASTQ ·negatedInverse(SB), INVERSE; \
+	ROWS(REDUCE); \
+	FINISH
+
 // func dot(z, a, b *vector, m int, c, d *vector, n int, minus bool)
 TEXT ·dot(SB), NOSPLIT, $0-57
 	LOWER(ZERO)
@@ -92,13 +101,51 @@ positive:
 	MOVQ m+24(FP), CX
 	PRODUCTS(first, firstTest)
 
-	// The modulus is also added to the result, which might otherwise be a little below zero.
-	LIMBS(LOAD_MODULUS)
-	LOAD_MASK
-	VPBROADCASTQ ·negatedInverse(SB), INVERSE
-	ROWS(REDUCE)
-	MOVQ         z+0(FP), DX
-	FINISH
+	MOVQ z+0(FP), DX
+	REDUCE_ALL
+	RET
+
+#define FROM_X Z28
+#define FROM_Y Z29
+#define CHOOSE_FACTOR(i, t, f) VMOVDQU64 (64*i)(R10)(SI*1), f; VPERMT2Q (64*i)(R10)(R8*1), FROM_X, f
+
+#define MULTIPLY_CHOSEN(i, t0, t1, t2, t3, t4, t5, t6, t7, t8) \
+	VMOVDQU64   (64*i)(R11)(DI*1), FACTOR; \
+	VPERMT2Q    (64*i)(R11)(R9*1), FROM_Y, FACTOR; \
+	VPMADD52LUQ Z16, FACTOR, t0; \
+	ROW(t1, t2, t3, t4, t5, t6, t7, t8)
+
+// func weave(z, xs, ys *vector, terms []term, negative int)
+TEXT ·weave(SB), NOSPLIT, $0-56
+	LOWER(ZERO)
+	UPPER(ZERO)
+	MOVQ xs+8(FP), R10
+	MOVQ ys+16(FP), R11
+	MOVQ terms_base+24(FP), BX
+	MOVQ terms_len+32(FP), CX
+	MOVQ negative+48(FP), DX
+
+next:
+	VPMOVZXBQ (term_x+factor_lanes)(BX), FROM_X
+	VPMOVZXBQ (term_y+factor_lanes)(BX), FROM_Y
+	MOVWQZX   (term_x+factor_offsets)(BX), SI
+	MOVWQZX   (term_x+factor_offsets+2)(BX), R8
+	MOVWQZX   (term_y+factor_offsets)(BX), DI
+	MOVWQZX   (term_y+factor_offsets+2)(BX), R9
+	LIMBS(CHOOSE_FACTOR)
+	ROWS(MULTIPLY_CHOSEN)
+	DECQ      DX
+	JNE       signed
+	ZERO(CARRY)
+	LOWER(NEGATE)
+	UPPER(NEGATE)
+
+signed:
+	ADDQ $term__size, BX
+	DECQ CX
+	JNE  next
+	MOVQ z+0(FP), DX
+	REDUCE_ALL
 	RET
 
 #define COMBINE(i, t, f) VPMULLQ (64*i)(SI), Z0, t; VPMULLQ (64*i)(DI), Z1, f; VPADDQ.BCST ·slack+(8*i)(SB), t, t; VPADDQ f, t, t

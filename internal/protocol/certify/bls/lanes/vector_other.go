@@ -9,6 +9,8 @@ const unavailable = "lanes: this build has no vector instructions"
 
 func dot(_, _, _ *vector, _ int, _, _ *vector, _ int, _ bool) { panic(unavailable) }
 
+func weave(_, _, _ *vector, _ []term, _ int) { panic(unavailable) }
+
 func combine(_ *vector, _ int, _ *vector, _ int, _ *vector) { panic(unavailable) }
 
 func pick(_, _, _ *vector, _ *choice) { panic(unavailable) }

@@ -30,7 +30,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/api.proto.
  */
 export const file_calltree_v1_api: GenFile = /*@__PURE__*/
-  fileDesc("ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIkEKDUhlYWx0aFJlcXVlc3QSHgoWaGlzdG9yeV9yZWFkX3dpdGhpbl9tcxgBIAEoDRIQCghwcm9wb3NhbBgCIAEoDCLWBQoOSGVhbHRoUmVzcG9uc2USDgoGbGVkZ2VyGAEgASgJEhEKCXZhbGlkYXRvchgCIAEoCRINCgVyZWFkeRgDIAEoCBIOCgZoZWlnaHQYBCABKAQSDQoFZXBvY2gYBSABKAQSDAoEc2VhdBgGIAEoBRIOCgZsZWFkZXIYByABKAUSFAoMbGVhZGVyX2NhdXNlGEkgASgNEhcKD2xlYWRlcl9yZWFjaF9tcxhHIAEoDRIVCg1hc2lkZV9zZWNvbmRzGEggASgNEhAKCHdhcm5pbmdzGAggAygJEg8KB3RpbWVfbXMYCSABKAMSFAoMaGlzdG9yeV9mcm9tGAogASgEEhUKDWhpc3Rvcnlfd2hvbGUYCyABKAgSFwoPaGlzdG9yeV9jb3B5aW5nGA0gASgIEhEKCWRpc2tfZnVsbBgMIAEoCBITCgtzYXZlZF9lcG9jaBgOIAEoBBIPCgdzdGFsbGVkGA8gASgJEg8KB3ZlcnNpb24YECABKAkSEwoLdW5yZWFjaGFibGUYESADKAkSFQoNaGlzdG9yeV9saW1pdBgSIAEoAxIUCgxoaXN0b3J5X3JlYWQYEyABKAgSEAoIb2JzZXJ2ZXIYHiABKAgSKQoJb2JzZXJ2ZXJzGB8gAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yEhEKCWJlaGluZF9tcxggIAEoAxIlCgVzaXRlcxg8IAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudBIOCgZmb3JtYXQYKCABKA0SFQoNbmV3ZXN0X2Zvcm1hdBgpIAEoDRIOCgZjbG9zZWQYMiABKAgSCwoDY3V0GDMgASgMEg4KBmp1ZGdlZBhGIAEoCBINCgV1bm1ldBhQIAMoCRISCglub19iYWNrdXAYggEgASgIEhEKCHVubGlua2VkGKoBIAMoCRIZChB1bnByb3ZlZF9iYWNrdXBzGNYBIAMoCSJKChBIYW5kb3ZlcnNSZXF1ZXN0Eg0KBWVwb2NoGAEgASgEEhEKBGN1dHMYAiABKA1IAIgBARILCgNjdXQYAyABKAxCBwoFX2N1dHMiQAoRSGFuZG92ZXJzUmVzcG9uc2USKwoJaGFuZG92ZXJzGAEgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUiswEKDVN1Ym1pdFJlcXVlc3QSIAoFaXRlbXMYASADKAsyES5jYWxsdHJlZS52MS5JdGVtEg0KBWVwb2NoGAIgASgEEhUKDXVudGlsX2FwcGxpZWQYAyABKAgSDwoHd2FpdF9tcxgEIAEoDRIUCgxzaGFyZWRfcGF0aHMYBSABKAgSGAoQYWNrbm93bGVkZ2VtZW50cxgGIAEoCBIMCgRjdXRzGAcgASgNEgsKA2N1dBgIIAEoDCJQCgRJdGVtEgsKA3RhZxgBIAEoBBIOCgRjYWxsGAIgASgMSAASDwoFcXVlcnkYAyABKAxIABIQCgZkZWNyZWUYBCABKAxIAEIICgZzaWduZWQijAIKBlVwZGF0ZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSJgoIZGVjbGluZXMYAiADKAsyFC5jYWxsdHJlZS52MS5EZWNsaW5lEg4KBmxlYWRlchgDIAEoBRIVCg1uZXh0X2Jsb2NrX3VzGAQgASgREhQKDGJsb2NrX2dhcF91cxgFIAEoDRIRCgl0YWtlbl90YWcYBiABKAQSFAoMdGFrZW5fdXNfYWdvGAcgASgNEjYKEGFja25vd2xlZGdlbWVudHMYCCADKAsyHC5jYWxsdHJlZS52MS5BY2tub3dsZWRnZW1lbnQSFAoMYmxvY2tfYWdlX21zGBQgASgNInIKD0Fja25vd2xlZGdlbWVudBIOCgZsZWRnZXIYASABKAkSLQoLY2VydGlmaWNhdGUYAiABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIgCgRoZWFkGAMgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YiwgEKB0V4Y2VycHQSKwoJaGFuZG92ZXJzGAEgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSLQoLY2VydGlmaWNhdGUYAiABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIiCgZwcm9vZnMYAyADKAsyEi5jYWxsdHJlZS52MS5Qcm9vZhIOCgZhbmNob3IYBCABKAwSJwoGc2hhcmVkGAUgASgLMhcuY2FsbHRyZWUudjEuU2hhcmVkUGF0aCItCgpTaGFyZWRQYXRoEg0KBWRlcHRoGAEgASgNEhAKCHNpYmxpbmdzGAIgASgMIncKB0RlY2xpbmUSCwoDdGFnGAEgASgEEgwKBGNvZGUYAiABKAkSDgoGcmVhc29uGAMgASgJEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNEhMKC3RyeV9hbm90aGVyGAUgASgIEhQKDG91dF9vZl9zY29wZRgQIAEoCCJxCgZQZXJtaXQSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZzaWduZXIYBCABKAkSDgoGbWV0aG9kGAUgASgJEhIKCmV4cGlyZXNfbXMYBiABKAMiSQoMU2lnbmVkUGVybWl0Eg4KBnBlcm1pdBgBIAEoDBIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUi3gIKDkhpc3RvcnlSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdBIjCgRmcm9tGAIgASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SDQoFZXBvY2gYAyABKAQSDwoHd2FpdF9tcxgEIAEoDRIQCghldmVyeW9uZRgFIAEoCBIMCgRtYXJrGAYgASgMEhQKDHNoYXJlZF9wYXRocxgHIAEoCBIqCgtjb3VudF91bnRpbBgIIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEhAKCGFzX3BhcnR5GAkgASgIEhQKDGNvdW50X2Jsb2NrcxgKIAEoCBISCgpwYWdlX2J5dGVzGAsgASgNEhMKC2xhc3RfaGVpZ2h0GAwgASgEEhgKEGNlcnRpZmllZF9oZWlnaHQYDSABKAQSDwoHZmlyaW5ncxg8IAEoCCIpCghQb3NpdGlvbhIOCgZoZWlnaHQYASABKAQSDQoFaW5kZXgYAiABKA0i2AEKD0hpc3RvcnlSZXNwb25zZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSIwoEbmV4dBgCIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEg4KBm9sZGVzdBgDIAEoBBINCgVjb3VudBgEIAEoBBIMCgRtb3JlGAUgASgIEhgKDGJsb2NrX2NvdW50cxgGIAMoDUICEAASDQoFbWFya3MYByADKAwSIgoEbGFzdBgIIAEoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQi9wEKD1Bvc3RpbmdzUmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSIAoEaGVhZBgCIAEoCzISLmNhbGx0cmVlLnYxLlByb29mEhMKC2hlYWRfaGVpZ2h0GAMgASgEEiMKBGZyb20YBCABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhIkCgV1bnRpbBgFIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEg0KBWVwb2NoGAYgASgEEhQKDHNoYXJlZF9wYXRocxgHIAEoCBISCgpwYWdlX2J5dGVzGAggASgNIkoKEFBvc3RpbmdzUmVzcG9uc2USJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0Eg4KBm9sZGVzdBgCIAEoBCLeAQoOQ2hhbmdlc1JlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EiMKBGZyb20YAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhIMCgRtYXJrGAMgASgMEg8KB3dhaXRfbXMYBCABKA0SEgoKcGFnZV9ieXRlcxgFIAEoDRIrCgxkaWdlc3RfdW50aWwYBiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhILCgNrZXkYByABKAkSDwoHc3RyZWFtcxgIIAEoCCJzCg9DaGFuZ2VzUmVzcG9uc2USDAoEcGFnZRgBIAEoDBIOCgZkaWdlc3QYAiABKAwSDgoGb2xkZXN0GAMgASgEEiMKBG5leHQYBCABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhINCgVsZWFkcxgFIAEoCCJrCgpDaGFuZ2VQYWdlEikKBmJsb2NrcxgBIAMoCzIZLmNhbGx0cmVlLnYxLkNoYW5nZWRCbG9jaxIjCgRuZXh0GAIgASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SDQoFcnVsZXMYAyABKAwiewoNTG9jYXRlUmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSDgoGaGVpZ2h0GAIgASgEEhQKB3RpbWVfbXMYAyABKANIAIgBARINCgVlcG9jaBgEIAEoBEIKCghfdGltZV9tcyJICg5Mb2NhdGVSZXNwb25zZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSDgoGb2xkZXN0GAIgASgEIjsKDkluc3BlY3RSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdCJMCg1Tb3VyY2VSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdBIQCghjb250cmFjdBgCIAEoCSIxCg5Tb3VyY2VSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgNEg4KBnNvdXJjZRgCIAEoCSJgCgxIb2xkc1JlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EgsKA2tleRgCIAEoCRIMCgRyb290GAMgASgJEgoKAmlkGAQgASgJIjcKDUhvbGRzUmVzcG9uc2USJgoFaG9sZHMYASADKAsyFy5jYWxsdHJlZS52MS5Ib2xkRGV0YWlsIjoKDUV4cG9ydFJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0IjoKDkV4cG9ydFJlc3BvbnNlEigKB2VudHJpZXMYASADKAsyFy5jYWxsdHJlZS52MS5TdGF0ZUVudHJ5IkwKDVN1cnZleVJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EhAKCGNvbnRyYWN0GAIgASgJMp8JChBWYWxpZGF0b3JTZXJ2aWNlEkYKBkhlYWx0aBIaLmNhbGx0cmVlLnYxLkhlYWx0aFJlcXVlc3QaGy5jYWxsdHJlZS52MS5IZWFsdGhSZXNwb25zZSIDkAIBEk8KCUhhbmRvdmVycxIdLmNhbGx0cmVlLnYxLkhhbmRvdmVyc1JlcXVlc3QaHi5jYWxsdHJlZS52MS5IYW5kb3ZlcnNSZXNwb25zZSIDkAIBEkYKBkFuY2hvchIaLmNhbGx0cmVlLnYxLkFuY2hvclJlcXVlc3QaGy5jYWxsdHJlZS52MS5BbmNob3JSZXNwb25zZSIDkAIBEkAKBEZhdGUSGC5jYWxsdHJlZS52MS5GYXRlUmVxdWVzdBoZLmNhbGx0cmVlLnYxLkZhdGVSZXNwb25zZSIDkAIBEkAKBFNob3cSGC5jYWxsdHJlZS52MS5TaG93UmVxdWVzdBoZLmNhbGx0cmVlLnYxLlNob3dSZXNwb25zZSIDkAICEjkKBlN1Ym1pdBIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUSPgoHU2Vzc2lvbhIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUoATABEkQKB0hpc3RvcnkSGy5jYWxsdHJlZS52MS5IaXN0b3J5UmVxdWVzdBocLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXNwb25zZRJFCgZGb2xsb3cSGy5jYWxsdHJlZS52MS5IaXN0b3J5UmVxdWVzdBocLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXNwb25zZTABEkcKCFBvc3RpbmdzEhwuY2FsbHRyZWUudjEuUG9zdGluZ3NSZXF1ZXN0Gh0uY2FsbHRyZWUudjEuUG9zdGluZ3NSZXNwb25zZRJECgdDaGFuZ2VzEhsuY2FsbHRyZWUudjEuQ2hhbmdlc1JlcXVlc3QaHC5jYWxsdHJlZS52MS5DaGFuZ2VzUmVzcG9uc2USQQoGTG9jYXRlEhouY2FsbHRyZWUudjEuTG9jYXRlUmVxdWVzdBobLmNhbGx0cmVlLnYxLkxvY2F0ZVJlc3BvbnNlEj8KB0luc3BlY3QSGy5jYWxsdHJlZS52MS5JbnNwZWN0UmVxdWVzdBoXLmNhbGx0cmVlLnYxLkluc3BlY3Rpb24SQQoGU291cmNlEhouY2FsbHRyZWUudjEuU291cmNlUmVxdWVzdBobLmNhbGx0cmVlLnYxLlNvdXJjZVJlc3BvbnNlEkAKBUhvbGRzEhkuY2FsbHRyZWUudjEuSG9sZHNSZXF1ZXN0GhouY2FsbHRyZWUudjEuSG9sZHNSZXNwb25zZTABEkMKBkV4cG9ydBIaLmNhbGx0cmVlLnYxLkV4cG9ydFJlcXVlc3QaGy5jYWxsdHJlZS52MS5FeHBvcnRSZXNwb25zZTABEkEKBlN1cnZleRIaLmNhbGx0cmVlLnYxLlN1cnZleVJlcXVlc3QaGy5jYWxsdHJlZS52MS5TdXJ2ZXlSZXNwb25zZUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_block, file_calltree_v1_books, file_calltree_v1_changes, file_calltree_v1_consortium, file_calltree_v1_fate, file_calltree_v1_inspect, file_calltree_v1_receipt, file_calltree_v1_survey, file_calltree_v1_witness]);
+  fileDesc("ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIkEKDUhlYWx0aFJlcXVlc3QSHgoWaGlzdG9yeV9yZWFkX3dpdGhpbl9tcxgBIAEoDRIQCghwcm9wb3NhbBgCIAEoDCKlBgoOSGVhbHRoUmVzcG9uc2USDgoGbGVkZ2VyGAEgASgJEhEKCXZhbGlkYXRvchgCIAEoCRINCgVyZWFkeRgDIAEoCBIOCgZoZWlnaHQYBCABKAQSDQoFZXBvY2gYBSABKAQSDAoEc2VhdBgGIAEoBRIOCgZsZWFkZXIYByABKAUSFAoMbGVhZGVyX2NhdXNlGEkgASgNEhcKD2xlYWRlcl9yZWFjaF9tcxhHIAEoDRIVCg1hc2lkZV9zZWNvbmRzGEggASgNEhAKCHdhcm5pbmdzGAggAygJEg8KB3RpbWVfbXMYCSABKAMSFAoMaGlzdG9yeV9mcm9tGAogASgEEhUKDWhpc3Rvcnlfd2hvbGUYCyABKAgSFwoPaGlzdG9yeV9jb3B5aW5nGA0gASgIEhEKCWRpc2tfZnVsbBgMIAEoCBITCgtzYXZlZF9lcG9jaBgOIAEoBBIPCgdzdGFsbGVkGA8gASgJEg8KB3ZlcnNpb24YECABKAkSEwoLdW5yZWFjaGFibGUYESADKAkSFQoNaGlzdG9yeV9saW1pdBgSIAEoAxIUCgxoaXN0b3J5X3JlYWQYEyABKAgSEAoIb2JzZXJ2ZXIYHiABKAgSKQoJb2JzZXJ2ZXJzGB8gAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yEhEKCWJlaGluZF9tcxggIAEoAxIlCgVzaXRlcxg8IAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudBIOCgZmb3JtYXQYKCABKA0SFQoNbmV3ZXN0X2Zvcm1hdBgpIAEoDRIOCgZjbG9zZWQYMiABKAgSCwoDY3V0GDMgASgMEg4KBmp1ZGdlZBhGIAEoCBINCgV1bm1ldBhQIAMoCRISCglub19iYWNrdXAYggEgASgIEhEKCHVubGlua2VkGKoBIAMoCRIZChB1bnByb3ZlZF9iYWNrdXBzGNYBIAMoCRIkCgZ2aXRhbHMY1AIgASgLMhMuY2FsbHRyZWUudjEuVml0YWxzEicKBWxpbmtzGMACIAMoCzIXLmNhbGx0cmVlLnYxLkxpbmtTdGF0dXMibwoKTGlua1N0YXR1cxIOCgZsZWRnZXIYASABKAkSCgoCdG8YAiABKAkSCgoCdXAYAyABKAgSFQoNcm91bmRfdHJpcF91cxgEIAEoAxIVCg1sb3NzX3Blcm1pbGxlGAUgASgNEgsKA3ZpYRgGIAEoCSJLCgZWaXRhbHMSDwoHc3luY191cxgBIAEoDRIUCgxsYXRlX3BlcmNlbnQYAiABKA0SGgoSb3ZlcmxvYWRlZF9wZXJjZW50GAMgASgNIkoKEEhhbmRvdmVyc1JlcXVlc3QSDQoFZXBvY2gYASABKAQSEQoEY3V0cxgCIAEoDUgAiAEBEgsKA2N1dBgDIAEoDEIHCgVfY3V0cyJAChFIYW5kb3ZlcnNSZXNwb25zZRIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZSKJAgoNU3VibWl0UmVxdWVzdBIgCgVpdGVtcxgBIAMoCzIRLmNhbGx0cmVlLnYxLkl0ZW0SDQoFZXBvY2gYAiABKAQSFQoNdW50aWxfYXBwbGllZBgDIAEoCBIPCgd3YWl0X21zGAQgASgNEhQKDHNoYXJlZF9wYXRocxgFIAEoCBIYChBhY2tub3dsZWRnZW1lbnRzGAYgASgIEgwKBGN1dHMYByABKA0SCwoDY3V0GAggASgMEhIKCmFsbG93YW5jZXMYCSABKAgSJgoIYmFja2xvZ3MYCiADKAsyFC5jYWxsdHJlZS52MS5CYWNrbG9nEhgKD3Nsb3dfaGVhcnRiZWF0cxi4AyABKAgiPQoHQmFja2xvZxIRCglzdWJtaXR0ZXIYASABKAkSEQoJd2FpdGVkX21zGAIgASgNEgwKBGtlcHQYAyABKBEiLQoJQWxsb3dhbmNlEhEKCXN1Ym1pdHRlchgBIAEoCRINCgVjYWxscxgCIAEoDSJQCgRJdGVtEgsKA3RhZxgBIAEoBBIOCgRjYWxsGAIgASgMSAASDwoFcXVlcnkYAyABKAxIABIQCgZkZWNyZWUYBCABKAxIAEIICgZzaWduZWQizwIKBlVwZGF0ZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSJgoIZGVjbGluZXMYAiADKAsyFC5jYWxsdHJlZS52MS5EZWNsaW5lEg4KBmxlYWRlchgDIAEoBRIVCg1uZXh0X2Jsb2NrX3VzGAQgASgREhQKDGJsb2NrX2dhcF91cxgFIAEoDRIRCgl0YWtlbl90YWcYBiABKAQSFAoMdGFrZW5fdXNfYWdvGAcgASgNEjYKEGFja25vd2xlZGdlbWVudHMYCCADKAsyHC5jYWxsdHJlZS52MS5BY2tub3dsZWRnZW1lbnQSFAoMYmxvY2tfYWdlX21zGBQgASgNEioKCmFsbG93YW5jZXMYCSADKAsyFi5jYWxsdHJlZS52MS5BbGxvd2FuY2USFQoMaGVhcnRiZWF0X21zGLgDIAEoDSJyCg9BY2tub3dsZWRnZW1lbnQSDgoGbGVkZ2VyGAEgASgJEi0KC2NlcnRpZmljYXRlGAIgASgLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSIAoEaGVhZBgDIAEoCzISLmNhbGx0cmVlLnYxLlByb29mIsIBCgdFeGNlcnB0EisKCWhhbmRvdmVycxgBIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEi0KC2NlcnRpZmljYXRlGAIgASgLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSIgoGcHJvb2ZzGAMgAygLMhIuY2FsbHRyZWUudjEuUHJvb2YSDgoGYW5jaG9yGAQgASgMEicKBnNoYXJlZBgFIAEoCzIXLmNhbGx0cmVlLnYxLlNoYXJlZFBhdGgiLQoKU2hhcmVkUGF0aBINCgVkZXB0aBgBIAEoDRIQCghzaWJsaW5ncxgCIAEoDCKHAQoHRGVjbGluZRILCgN0YWcYASABKAQSDAoEY29kZRgCIAEoCRIOCgZyZWFzb24YAyABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0SEwoLdHJ5X2Fub3RoZXIYBSABKAgSFAoMb3V0X29mX3Njb3BlGBAgASgIEg4KBmhlaWdodBgRIAEoBCJxCgZQZXJtaXQSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZzaWduZXIYBCABKAkSDgoGbWV0aG9kGAUgASgJEhIKCmV4cGlyZXNfbXMYBiABKAMiSQoMU2lnbmVkUGVybWl0Eg4KBnBlcm1pdBgBIAEoDBIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUi3gIKDkhpc3RvcnlSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdBIjCgRmcm9tGAIgASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SDQoFZXBvY2gYAyABKAQSDwoHd2FpdF9tcxgEIAEoDRIQCghldmVyeW9uZRgFIAEoCBIMCgRtYXJrGAYgASgMEhQKDHNoYXJlZF9wYXRocxgHIAEoCBIqCgtjb3VudF91bnRpbBgIIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEhAKCGFzX3BhcnR5GAkgASgIEhQKDGNvdW50X2Jsb2NrcxgKIAEoCBISCgpwYWdlX2J5dGVzGAsgASgNEhMKC2xhc3RfaGVpZ2h0GAwgASgEEhgKEGNlcnRpZmllZF9oZWlnaHQYDSABKAQSDwoHZmlyaW5ncxg8IAEoCCIpCghQb3NpdGlvbhIOCgZoZWlnaHQYASABKAQSDQoFaW5kZXgYAiABKA0i2AEKD0hpc3RvcnlSZXNwb25zZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSIwoEbmV4dBgCIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEg4KBm9sZGVzdBgDIAEoBBINCgVjb3VudBgEIAEoBBIMCgRtb3JlGAUgASgIEhgKDGJsb2NrX2NvdW50cxgGIAMoDUICEAASDQoFbWFya3MYByADKAwSIgoEbGFzdBgIIAEoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQi9wEKD1Bvc3RpbmdzUmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSIAoEaGVhZBgCIAEoCzISLmNhbGx0cmVlLnYxLlByb29mEhMKC2hlYWRfaGVpZ2h0GAMgASgEEiMKBGZyb20YBCABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhIkCgV1bnRpbBgFIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEg0KBWVwb2NoGAYgASgEEhQKDHNoYXJlZF9wYXRocxgHIAEoCBISCgpwYWdlX2J5dGVzGAggASgNIkoKEFBvc3RpbmdzUmVzcG9uc2USJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0Eg4KBm9sZGVzdBgCIAEoBCLeAQoOQ2hhbmdlc1JlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EiMKBGZyb20YAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhIMCgRtYXJrGAMgASgMEg8KB3dhaXRfbXMYBCABKA0SEgoKcGFnZV9ieXRlcxgFIAEoDRIrCgxkaWdlc3RfdW50aWwYBiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhILCgNrZXkYByABKAkSDwoHc3RyZWFtcxgIIAEoCCJzCg9DaGFuZ2VzUmVzcG9uc2USDAoEcGFnZRgBIAEoDBIOCgZkaWdlc3QYAiABKAwSDgoGb2xkZXN0GAMgASgEEiMKBG5leHQYBCABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhINCgVsZWFkcxgFIAEoCCJrCgpDaGFuZ2VQYWdlEikKBmJsb2NrcxgBIAMoCzIZLmNhbGx0cmVlLnYxLkNoYW5nZWRCbG9jaxIjCgRuZXh0GAIgASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SDQoFcnVsZXMYAyABKAwiewoNTG9jYXRlUmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSDgoGaGVpZ2h0GAIgASgEEhQKB3RpbWVfbXMYAyABKANIAIgBARINCgVlcG9jaBgEIAEoBEIKCghfdGltZV9tcyJICg5Mb2NhdGVSZXNwb25zZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSDgoGb2xkZXN0GAIgASgEIjsKDkluc3BlY3RSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdCJMCg1Tb3VyY2VSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdBIQCghjb250cmFjdBgCIAEoCSIxCg5Tb3VyY2VSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgNEg4KBnNvdXJjZRgCIAEoCSJgCgxIb2xkc1JlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EgsKA2tleRgCIAEoCRIMCgRyb290GAMgASgJEgoKAmlkGAQgASgJIjcKDUhvbGRzUmVzcG9uc2USJgoFaG9sZHMYASADKAsyFy5jYWxsdHJlZS52MS5Ib2xkRGV0YWlsIjoKDUV4cG9ydFJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0IjoKDkV4cG9ydFJlc3BvbnNlEigKB2VudHJpZXMYASADKAsyFy5jYWxsdHJlZS52MS5TdGF0ZUVudHJ5IkwKDVN1cnZleVJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EhAKCGNvbnRyYWN0GAIgASgJMp8JChBWYWxpZGF0b3JTZXJ2aWNlEkYKBkhlYWx0aBIaLmNhbGx0cmVlLnYxLkhlYWx0aFJlcXVlc3QaGy5jYWxsdHJlZS52MS5IZWFsdGhSZXNwb25zZSIDkAIBEk8KCUhhbmRvdmVycxIdLmNhbGx0cmVlLnYxLkhhbmRvdmVyc1JlcXVlc3QaHi5jYWxsdHJlZS52MS5IYW5kb3ZlcnNSZXNwb25zZSIDkAIBEkYKBkFuY2hvchIaLmNhbGx0cmVlLnYxLkFuY2hvclJlcXVlc3QaGy5jYWxsdHJlZS52MS5BbmNob3JSZXNwb25zZSIDkAIBEkAKBEZhdGUSGC5jYWxsdHJlZS52MS5GYXRlUmVxdWVzdBoZLmNhbGx0cmVlLnYxLkZhdGVSZXNwb25zZSIDkAIBEkAKBFNob3cSGC5jYWxsdHJlZS52MS5TaG93UmVxdWVzdBoZLmNhbGx0cmVlLnYxLlNob3dSZXNwb25zZSIDkAICEjkKBlN1Ym1pdBIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUSPgoHU2Vzc2lvbhIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUoATABEkQKB0hpc3RvcnkSGy5jYWxsdHJlZS52MS5IaXN0b3J5UmVxdWVzdBocLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXNwb25zZRJFCgZGb2xsb3cSGy5jYWxsdHJlZS52MS5IaXN0b3J5UmVxdWVzdBocLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXNwb25zZTABEkcKCFBvc3RpbmdzEhwuY2FsbHRyZWUudjEuUG9zdGluZ3NSZXF1ZXN0Gh0uY2FsbHRyZWUudjEuUG9zdGluZ3NSZXNwb25zZRJECgdDaGFuZ2VzEhsuY2FsbHRyZWUudjEuQ2hhbmdlc1JlcXVlc3QaHC5jYWxsdHJlZS52MS5DaGFuZ2VzUmVzcG9uc2USQQoGTG9jYXRlEhouY2FsbHRyZWUudjEuTG9jYXRlUmVxdWVzdBobLmNhbGx0cmVlLnYxLkxvY2F0ZVJlc3BvbnNlEj8KB0luc3BlY3QSGy5jYWxsdHJlZS52MS5JbnNwZWN0UmVxdWVzdBoXLmNhbGx0cmVlLnYxLkluc3BlY3Rpb24SQQoGU291cmNlEhouY2FsbHRyZWUudjEuU291cmNlUmVxdWVzdBobLmNhbGx0cmVlLnYxLlNvdXJjZVJlc3BvbnNlEkAKBUhvbGRzEhkuY2FsbHRyZWUudjEuSG9sZHNSZXF1ZXN0GhouY2FsbHRyZWUudjEuSG9sZHNSZXNwb25zZTABEkMKBkV4cG9ydBIaLmNhbGx0cmVlLnYxLkV4cG9ydFJlcXVlc3QaGy5jYWxsdHJlZS52MS5FeHBvcnRSZXNwb25zZTABEkEKBlN1cnZleRIaLmNhbGx0cmVlLnYxLlN1cnZleVJlcXVlc3QaGy5jYWxsdHJlZS52MS5TdXJ2ZXlSZXNwb25zZUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_block, file_calltree_v1_books, file_calltree_v1_changes, file_calltree_v1_consortium, file_calltree_v1_fate, file_calltree_v1_inspect, file_calltree_v1_receipt, file_calltree_v1_survey, file_calltree_v1_witness]);
 
 /**
  * @generated from message calltree.v1.HealthRequest
@@ -298,6 +298,20 @@ export type HealthResponse = Message<"calltree.v1.HealthResponse"> & {
    * @generated from field: repeated string unproved_backups = 214;
    */
   unprovedBackups: string[];
+
+  /**
+   * What it has lately measured of its own machine.
+   *
+   * @generated from field: calltree.v1.Vitals vitals = 340;
+   */
+  vitals?: Vitals | undefined;
+
+  /**
+   * Its links to the other seats of its ledger, and those to other ledgers that are relayed or lose packets.
+   *
+   * @generated from field: repeated calltree.v1.LinkStatus links = 320;
+   */
+  links: LinkStatus[];
 };
 
 /**
@@ -306,6 +320,93 @@ export type HealthResponse = Message<"calltree.v1.HealthResponse"> & {
  */
 export const HealthResponseSchema: GenMessage<HealthResponse> = /*@__PURE__*/
   messageDesc(file_calltree_v1_api, 1);
+
+/**
+ * LinkStatus is what a validator has measured of its link to another.
+ *
+ * @generated from message calltree.v1.LinkStatus
+ */
+export type LinkStatus = Message<"calltree.v1.LinkStatus"> & {
+  /**
+   * @generated from field: string ledger = 1;
+   */
+  ledger: string;
+
+  /**
+   * @generated from field: string to = 2;
+   */
+  to: string;
+
+  /**
+   * The direct link is connected, and no answer on it is overdue.
+   *
+   * @generated from field: bool up = 3;
+   */
+  up: boolean;
+
+  /**
+   * Of the way that messages take, or 0 if none has been measured.
+   *
+   * @generated from field: int64 round_trip_us = 4;
+   */
+  roundTripUs: bigint;
+
+  /**
+   * The share of its packets on the direct link that have lately had to be sent again. Only Linux tells this.
+   *
+   * @generated from field: uint32 loss_permille = 5;
+   */
+  lossPermille: number;
+
+  /**
+   * The validator that relays its messages, or nothing if they go directly.
+   *
+   * @generated from field: string via = 6;
+   */
+  via: string;
+};
+
+/**
+ * Describes the message calltree.v1.LinkStatus.
+ * Use `create(LinkStatusSchema)` to create a new message.
+ */
+export const LinkStatusSchema: GenMessage<LinkStatus> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 2);
+
+/**
+ * Vitals cover about the last 10 s.
+ *
+ * @generated from message calltree.v1.Vitals
+ */
+export type Vitals = Message<"calltree.v1.Vitals"> & {
+  /**
+   * How long a write to its log has waited for the disk throughout the last few blocks, or 0 if its engine does not say.
+   *
+   * @generated from field: uint32 sync_us = 1;
+   */
+  syncUs: number;
+
+  /**
+   * The share of its timers that ran over 3 ms late.
+   *
+   * @generated from field: uint32 late_percent = 2;
+   */
+  latePercent: number;
+
+  /**
+   * The share of the time in which it had more requests than it could serve on time.
+   *
+   * @generated from field: uint32 overloaded_percent = 3;
+   */
+  overloadedPercent: number;
+};
+
+/**
+ * Describes the message calltree.v1.Vitals.
+ * Use `create(VitalsSchema)` to create a new message.
+ */
+export const VitalsSchema: GenMessage<Vitals> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 3);
 
 /**
  * @generated from message calltree.v1.HandoversRequest
@@ -338,7 +439,7 @@ export type HandoversRequest = Message<"calltree.v1.HandoversRequest"> & {
  * Use `create(HandoversRequestSchema)` to create a new message.
  */
 export const HandoversRequestSchema: GenMessage<HandoversRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 2);
+  messageDesc(file_calltree_v1_api, 4);
 
 /**
  * @generated from message calltree.v1.HandoversResponse
@@ -357,7 +458,7 @@ export type HandoversResponse = Message<"calltree.v1.HandoversResponse"> & {
  * Use `create(HandoversResponseSchema)` to create a new message.
  */
 export const HandoversResponseSchema: GenMessage<HandoversResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 3);
+  messageDesc(file_calltree_v1_api, 5);
 
 /**
  * @generated from message calltree.v1.SubmitRequest
@@ -416,6 +517,25 @@ export type SubmitRequest = Message<"calltree.v1.SubmitRequest"> & {
    * @generated from field: bytes cut = 8;
    */
   cut: Uint8Array;
+
+  /**
+   * Only in the first request of a session: the client keeps to its Allowances, and reports its Backlogs.
+   *
+   * @generated from field: bool allowances = 9;
+   */
+  allowances: boolean;
+
+  /**
+   * @generated from field: repeated calltree.v1.Backlog backlogs = 10;
+   */
+  backlogs: Backlog[];
+
+  /**
+   * Only in the first request of a session: the client waits for as long as an Update's heartbeat_ms says.
+   *
+   * @generated from field: bool slow_heartbeats = 440;
+   */
+  slowHeartbeats: boolean;
 };
 
 /**
@@ -423,7 +543,64 @@ export type SubmitRequest = Message<"calltree.v1.SubmitRequest"> & {
  * Use `create(SubmitRequestSchema)` to create a new message.
  */
 export const SubmitRequestSchema: GenMessage<SubmitRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 4);
+  messageDesc(file_calltree_v1_api, 6);
+
+/**
+ * Backlog is about the calls of a submitter that wait in the client for room. While some do, it is sent ten times a second.
+ *
+ * @generated from message calltree.v1.Backlog
+ */
+export type Backlog = Message<"calltree.v1.Backlog"> & {
+  /**
+   * @generated from field: string submitter = 1;
+   */
+  submitter: string;
+
+  /**
+   * How long the oldest has waited.
+   *
+   * @generated from field: uint32 waited_ms = 2;
+   */
+  waitedMs: number;
+
+  /**
+   * How many more calls have been made than were sent, since the last Backlog. Those that were refused unsent count too.
+   *
+   * @generated from field: sint32 kept = 3;
+   */
+  kept: number;
+};
+
+/**
+ * Describes the message calltree.v1.Backlog.
+ * Use `create(BacklogSchema)` to create a new message.
+ */
+export const BacklogSchema: GenMessage<Backlog> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 7);
+
+/**
+ * Allowance is how many undecided calls of a submitter the session may have. Further ones are better kept back unsigned.
+ *
+ * @generated from message calltree.v1.Allowance
+ */
+export type Allowance = Message<"calltree.v1.Allowance"> & {
+  /**
+   * @generated from field: string submitter = 1;
+   */
+  submitter: string;
+
+  /**
+   * @generated from field: uint32 calls = 2;
+   */
+  calls: number;
+};
+
+/**
+ * Describes the message calltree.v1.Allowance.
+ * Use `create(AllowanceSchema)` to create a new message.
+ */
+export const AllowanceSchema: GenMessage<Allowance> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 8);
 
 /**
  * Item is one signed request. Sending it again, to any validator, is always safe.
@@ -469,7 +646,7 @@ export type Item = Message<"calltree.v1.Item"> & {
  * Use `create(ItemSchema)` to create a new message.
  */
 export const ItemSchema: GenMessage<Item> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 5);
+  messageDesc(file_calltree_v1_api, 9);
 
 /**
  * @generated from message calltree.v1.Update
@@ -529,6 +706,21 @@ export type Update = Message<"calltree.v1.Update"> & {
    * @generated from field: uint32 block_age_ms = 20;
    */
   blockAgeMs: number;
+
+  /**
+   * For each submitter that has had an undecided call in the session since the last update.
+   *
+   * @generated from field: repeated calltree.v1.Allowance allowances = 9;
+   */
+  allowances: Allowance[];
+
+  /**
+   * In a session that takes slow heartbeats: the longest that it will be quiet while it owes an answer, until the next update
+   * says otherwise. Zero is 100 ms, and the most is 500.
+   *
+   * @generated from field: uint32 heartbeat_ms = 440;
+   */
+  heartbeatMs: number;
 };
 
 /**
@@ -536,7 +728,7 @@ export type Update = Message<"calltree.v1.Update"> & {
  * Use `create(UpdateSchema)` to create a new message.
  */
 export const UpdateSchema: GenMessage<Update> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 6);
+  messageDesc(file_calltree_v1_api, 10);
 
 /**
  * Acknowledgement is the head of a participant's stream to this ledger, passed on as it arrived. It may be a forgery.
@@ -565,7 +757,7 @@ export type Acknowledgement = Message<"calltree.v1.Acknowledgement"> & {
  * Use `create(AcknowledgementSchema)` to create a new message.
  */
 export const AcknowledgementSchema: GenMessage<Acknowledgement> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 7);
+  messageDesc(file_calltree_v1_api, 11);
 
 /**
  * Excerpt is some leaves of one block, with all that is needed to trust them.
@@ -610,7 +802,7 @@ export type Excerpt = Message<"calltree.v1.Excerpt"> & {
  * Use `create(ExcerptSchema)` to create a new message.
  */
 export const ExcerptSchema: GenMessage<Excerpt> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 8);
+  messageDesc(file_calltree_v1_api, 12);
 
 /**
  * SharedPath proves several leaves of one block at once.
@@ -638,7 +830,7 @@ export type SharedPath = Message<"calltree.v1.SharedPath"> & {
  * Use `create(SharedPathSchema)` to create a new message.
  */
 export const SharedPathSchema: GenMessage<SharedPath> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 9);
+  messageDesc(file_calltree_v1_api, 13);
 
 /**
  * Decline says that this validator did not take an item. It is not certified, and so is not an outcome.
@@ -683,6 +875,13 @@ export type Decline = Message<"calltree.v1.Decline"> & {
    * @generated from field: bool out_of_scope = 16;
    */
   outOfScope: boolean;
+
+  /**
+   * For a call or query that is unauthorized: the last block that this validator had. A later one may have added the key.
+   *
+   * @generated from field: uint64 height = 17;
+   */
+  height: bigint;
 };
 
 /**
@@ -690,7 +889,7 @@ export type Decline = Message<"calltree.v1.Decline"> & {
  * Use `create(DeclineSchema)` to create a new message.
  */
 export const DeclineSchema: GenMessage<Decline> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 10);
+  messageDesc(file_calltree_v1_api, 14);
 
 /**
  * Permit shows who is asking, for the methods that are not ordered.
@@ -740,7 +939,7 @@ export type Permit = Message<"calltree.v1.Permit"> & {
  * Use `create(PermitSchema)` to create a new message.
  */
 export const PermitSchema: GenMessage<Permit> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 11);
+  messageDesc(file_calltree_v1_api, 15);
 
 /**
  * @generated from message calltree.v1.SignedPermit
@@ -762,7 +961,7 @@ export type SignedPermit = Message<"calltree.v1.SignedPermit"> & {
  * Use `create(SignedPermitSchema)` to create a new message.
  */
 export const SignedPermitSchema: GenMessage<SignedPermit> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 12);
+  messageDesc(file_calltree_v1_api, 16);
 
 /**
  * @generated from message calltree.v1.HistoryRequest
@@ -869,7 +1068,7 @@ export type HistoryRequest = Message<"calltree.v1.HistoryRequest"> & {
  * Use `create(HistoryRequestSchema)` to create a new message.
  */
 export const HistoryRequestSchema: GenMessage<HistoryRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 13);
+  messageDesc(file_calltree_v1_api, 17);
 
 /**
  * Position is a leaf's place in its ledger, which is the same on every validator. An index of 999,999,999 is the end of a block.
@@ -893,7 +1092,7 @@ export type Position = Message<"calltree.v1.Position"> & {
  * Use `create(PositionSchema)` to create a new message.
  */
 export const PositionSchema: GenMessage<Position> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 14);
+  messageDesc(file_calltree_v1_api, 18);
 
 /**
  * @generated from message calltree.v1.HistoryResponse
@@ -959,7 +1158,7 @@ export type HistoryResponse = Message<"calltree.v1.HistoryResponse"> & {
  * Use `create(HistoryResponseSchema)` to create a new message.
  */
 export const HistoryResponseSchema: GenMessage<HistoryResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 15);
+  messageDesc(file_calltree_v1_api, 19);
 
 /**
  * @generated from message calltree.v1.PostingsRequest
@@ -1019,7 +1218,7 @@ export type PostingsRequest = Message<"calltree.v1.PostingsRequest"> & {
  * Use `create(PostingsRequestSchema)` to create a new message.
  */
 export const PostingsRequestSchema: GenMessage<PostingsRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 16);
+  messageDesc(file_calltree_v1_api, 20);
 
 /**
  * @generated from message calltree.v1.PostingsResponse
@@ -1045,7 +1244,7 @@ export type PostingsResponse = Message<"calltree.v1.PostingsResponse"> & {
  * Use `create(PostingsResponseSchema)` to create a new message.
  */
 export const PostingsResponseSchema: GenMessage<PostingsResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 17);
+  messageDesc(file_calltree_v1_api, 21);
 
 /**
  * @generated from message calltree.v1.ChangesRequest
@@ -1107,7 +1306,7 @@ export type ChangesRequest = Message<"calltree.v1.ChangesRequest"> & {
  * Use `create(ChangesRequestSchema)` to create a new message.
  */
 export const ChangesRequestSchema: GenMessage<ChangesRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 18);
+  messageDesc(file_calltree_v1_api, 22);
 
 /**
  * @generated from message calltree.v1.ChangesResponse
@@ -1154,7 +1353,7 @@ export type ChangesResponse = Message<"calltree.v1.ChangesResponse"> & {
  * Use `create(ChangesResponseSchema)` to create a new message.
  */
 export const ChangesResponseSchema: GenMessage<ChangesResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 19);
+  messageDesc(file_calltree_v1_api, 23);
 
 /**
  * ChangePage is the same on every honest validator that has the same rules.
@@ -1189,7 +1388,7 @@ export type ChangePage = Message<"calltree.v1.ChangePage"> & {
  * Use `create(ChangePageSchema)` to create a new message.
  */
 export const ChangePageSchema: GenMessage<ChangePage> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 20);
+  messageDesc(file_calltree_v1_api, 24);
 
 /**
  * @generated from message calltree.v1.LocateRequest
@@ -1227,7 +1426,7 @@ export type LocateRequest = Message<"calltree.v1.LocateRequest"> & {
  * Use `create(LocateRequestSchema)` to create a new message.
  */
 export const LocateRequestSchema: GenMessage<LocateRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 21);
+  messageDesc(file_calltree_v1_api, 25);
 
 /**
  * @generated from message calltree.v1.LocateResponse
@@ -1253,7 +1452,7 @@ export type LocateResponse = Message<"calltree.v1.LocateResponse"> & {
  * Use `create(LocateResponseSchema)` to create a new message.
  */
 export const LocateResponseSchema: GenMessage<LocateResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 22);
+  messageDesc(file_calltree_v1_api, 26);
 
 /**
  * @generated from message calltree.v1.InspectRequest
@@ -1270,7 +1469,7 @@ export type InspectRequest = Message<"calltree.v1.InspectRequest"> & {
  * Use `create(InspectRequestSchema)` to create a new message.
  */
 export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 23);
+  messageDesc(file_calltree_v1_api, 27);
 
 /**
  * @generated from message calltree.v1.SourceRequest
@@ -1292,7 +1491,7 @@ export type SourceRequest = Message<"calltree.v1.SourceRequest"> & {
  * Use `create(SourceRequestSchema)` to create a new message.
  */
 export const SourceRequestSchema: GenMessage<SourceRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 24);
+  messageDesc(file_calltree_v1_api, 28);
 
 /**
  * SourceResponse is one validator's own word about a contract's active version.
@@ -1320,7 +1519,7 @@ export type SourceResponse = Message<"calltree.v1.SourceResponse"> & {
  * Use `create(SourceResponseSchema)` to create a new message.
  */
 export const SourceResponseSchema: GenMessage<SourceResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 25);
+  messageDesc(file_calltree_v1_api, 29);
 
 /**
  * @generated from message calltree.v1.HoldsRequest
@@ -1359,7 +1558,7 @@ export type HoldsRequest = Message<"calltree.v1.HoldsRequest"> & {
  * Use `create(HoldsRequestSchema)` to create a new message.
  */
 export const HoldsRequestSchema: GenMessage<HoldsRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 26);
+  messageDesc(file_calltree_v1_api, 30);
 
 /**
  * HoldsResponse is the next part of a list that is as of one height.
@@ -1378,7 +1577,7 @@ export type HoldsResponse = Message<"calltree.v1.HoldsResponse"> & {
  * Use `create(HoldsResponseSchema)` to create a new message.
  */
 export const HoldsResponseSchema: GenMessage<HoldsResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 27);
+  messageDesc(file_calltree_v1_api, 31);
 
 /**
  * @generated from message calltree.v1.ExportRequest
@@ -1395,7 +1594,7 @@ export type ExportRequest = Message<"calltree.v1.ExportRequest"> & {
  * Use `create(ExportRequestSchema)` to create a new message.
  */
 export const ExportRequestSchema: GenMessage<ExportRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 28);
+  messageDesc(file_calltree_v1_api, 32);
 
 /**
  * ExportResponse is the next committed keys, in order, as of one height.
@@ -1414,7 +1613,7 @@ export type ExportResponse = Message<"calltree.v1.ExportResponse"> & {
  * Use `create(ExportResponseSchema)` to create a new message.
  */
 export const ExportResponseSchema: GenMessage<ExportResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 29);
+  messageDesc(file_calltree_v1_api, 33);
 
 /**
  * @generated from message calltree.v1.SurveyRequest
@@ -1436,7 +1635,7 @@ export type SurveyRequest = Message<"calltree.v1.SurveyRequest"> & {
  * Use `create(SurveyRequestSchema)` to create a new message.
  */
 export const SurveyRequestSchema: GenMessage<SurveyRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 30);
+  messageDesc(file_calltree_v1_api, 34);
 
 /**
  * @generated from service calltree.v1.ValidatorService

@@ -1,0 +1,4 @@
+package rule
+
+// FreshBatchesExcuseNothing has a ledger suspect a peer that acknowledges nothing, however much that sends without delay.
+const FreshBatchesExcuseNothing Rule = 7

@@ -1,0 +1,4 @@
+package api
+
+// ServeUpTo is Serve with another limit on requests.
+var ServeUpTo = serveUpTo
