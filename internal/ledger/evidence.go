@@ -137,8 +137,8 @@ func (h *hearing) takeStatement(statement *wire.FateStatement) bool {
 	switch {
 	case from == nil || err != nil || h.ledger.certifiesRival(from, statement.Certificate):
 		return false
-	case !h.ledger.has(rule.FieldsOfFormat7) && released.Check(uint32(rule.FieldsOfFormat6), statement.Answer, word) != nil:
-		return false // The release of format 6 cannot read it.
+	case released.Check(max(h.ledger.format(), uint32(rule.FieldsOfFormat6)), statement.Answer, word) != nil:
+		return false // The release of this ledger's format cannot read it.
 	case from.Expelled && statement.Ledger != t.Root:
 		return true
 	case statement.Ledger == t.Root && from.hasLostAcceptance():

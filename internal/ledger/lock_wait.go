@@ -19,7 +19,8 @@ import (
 func (l *timers) yieldsToLater(waiter *hold.Waiter) bool {
 	p, waited := l.presenceOf(waiter.Owner.Root, waiter.Owner.Serial), l.clock.ActiveMs-waiter.SinceMs
 	isFresh := func(last *hold.Waiter) bool { return 2*(l.clock.ActiveMs-last.SinceMs) < waited }
-	return l.has(rule.LateWaitersYield) && waited > l.leftMs(p) && p.LentPriority == 0 && waiter.Forecast == nil &&
+	stays := p.LentPriority != 0 || waiter.Forecast != nil && l.has(rule.ForecastsKeepTheirPlace)
+	return l.has(rule.LateWaitersYield) && waited > l.leftMs(p) && !stays &&
 		(slices.ContainsFunc(waiter.LastBehind(), isFresh) || slices.ContainsFunc(l.lastToBeServed(waiter, waited), isFresh))
 }
 

@@ -22,10 +22,11 @@ func (v *View) Parsers() Parsers { return parsersOf(limits.Written(v.Format)) }
 var (
 	parsersOf2 = Parsers{request.ParseLoggedCall, format2.ParseQuery, format2.ParseDecree}.withFieldsOf(4)
 	parsersOf3 = Parsers{request.ParseCall, format3.Fields.ParseQuery, format3.Fields.ParseDecree}.withFieldsOf(4)
-	parsersOf4 = parsersOf7.withFieldsOf(4)
-	parsersOf5 = parsersOf7.withFieldsOf(5)
-	parsersOf6 = parsersOf7.withFieldsOf(6)
-	parsersOf7 = Parsers{request.ParseCall, request.ParseQuery, request.ParseDecree}
+	parsersOf4 = parsersOf8.withFieldsOf(4)
+	parsersOf5 = parsersOf8.withFieldsOf(5)
+	parsersOf6 = parsersOf8.withFieldsOf(6)
+	parsersOf7 = parsersOf8.withFieldsOf(7)
+	parsersOf8 = Parsers{request.ParseCall, request.ParseQuery, request.ParseDecree}
 )
 
 func parsersOf(format uint32) Parsers {
@@ -40,8 +41,10 @@ func parsersOf(format uint32) Parsers {
 		return parsersOf5
 	case !rule.FieldsOfFormat7.In(format):
 		return parsersOf6
+	case !rule.FieldsOfFormat8.In(format):
+		return parsersOf7
 	}
-	return parsersOf7
+	return parsersOf8
 }
 
 func (p Parsers) withFieldsOf(format uint32) Parsers {

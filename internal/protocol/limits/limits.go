@@ -9,7 +9,7 @@ import (
 
 // Format is the newest edition of a ledger's rules, and the version of what only validators read: payloads, saved
 // ledgers, snapshots and links. A ledger follows the rules of the format that it is in until its validators raise that.
-const Format = 7
+const Format = 8
 
 // SharedFormat is that of the oldest release whose validators can run beside this one's. A ledger of an earlier
 // format comes into it as soon as its validators have been restarted, and stays in it until it enacts a later one.

@@ -35,8 +35,10 @@ type edition struct {
 // growthOf says what a message has gained since a format.
 func growthOf(format uint32, message proto.Message) *growth {
 	switch {
-	case rule.FieldsOfFormat7.In(format):
+	case rule.FieldsOfFormat8.In(format):
 		return nil
+	case rule.FieldsOfFormat7.In(format):
+		return format7.growthOf(message.ProtoReflect().Descriptor())
 	case rule.FieldsOfFormat6.In(format):
 		return format6.growthOf(message.ProtoReflect().Descriptor())
 	case rule.FieldsOfFormat5.In(format):

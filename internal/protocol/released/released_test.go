@@ -20,6 +20,7 @@ func TestAMessageThatGrowsKeepsAOneByteNumberFree(t *testing.T) {
 	wantNumbersFree(t, format4)
 	wantNumbersFree(t, format5)
 	wantNumbersFree(t, format6)
+	wantNumbersFree(t, format7)
 }
 
 func wantNumbersFree(t *testing.T, e *edition) {

@@ -6,5 +6,7 @@ const (
 	CutTreesSettled      Rule = 7 // a tree from before its root's cut can be fenced and settled with no expulsion
 	AwaitedCutsNamed     Rule = 7 // a block that sends commits names the cut after which each participant must apply them
 	AppliedOnlyIfShown   Rule = 7 // after its cut, a root calls a commit applied only if each participant has said that it is
-	StandingGoesFirst    Rule = 7 // a root sends a lost commit only once the participant has taken its standing
 )
+
+// StandingGoesFirst has a root send a lost commit only once the participant has taken its standing.
+const StandingGoesFirst Rule = 8

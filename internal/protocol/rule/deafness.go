@@ -1,4 +1,4 @@
 package rule
 
 // FreshBatchesExcuseNothing has a ledger suspect a peer that acknowledges nothing, however much that sends without delay.
-const FreshBatchesExcuseNothing Rule = 7
+const FreshBatchesExcuseNothing Rule = 8

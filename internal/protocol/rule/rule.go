@@ -121,3 +121,6 @@ const FieldsOfFormat6 Rule = 6
 
 // FieldsOfFormat7 has messages read with the fields that format 7 added. Its other rules are in the files beside this one.
 const FieldsOfFormat7 Rule = 7
+
+// FieldsOfFormat8 has messages read with the fields that format 8 added. Its other rules are in the files beside this one.
+const FieldsOfFormat8 Rule = 8

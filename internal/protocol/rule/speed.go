@@ -11,7 +11,6 @@ const (
 const (
 	OpenSlots         Rule = 7 // distant validators vote in several slots at once, and anticipate several blocks
 	AnticipatedShares Rule = 7 // a validator sends its own ledger the share of a block that is not final yet
-	QuietShares       Rule = 7 // a distant validator sends its share only to the seats that will join it
 	PlacedLeaders     Rule = 7 // leaders are chosen by distance, and hand the lead over themselves
 	Handicaps         Rule = 7 // seats tell each other how long they would hold blocks up, and one that limps does not lead
 	ToldShedding      Rule = 7 // a validator tells the others while it sheds load
@@ -19,3 +18,6 @@ const (
 	PackedBatches     Rule = 7 // batches travel compressed from one ledger to another
 	TighterBlocks     Rule = 7 // a leader compresses its blocks with an encoder that finds more, and they expand as before
 )
+
+// QuietShares has a distant validator send its share only to the seats that will join it.
+const QuietShares Rule = 8

@@ -66,7 +66,7 @@ func TestAnAnticipatedShareIsRecordedAndSentOnce(t *testing.T) {
 	}{
 		"usually":                              {limits.Format, "id", effects{1, 1, 1}, effects{}},
 		"the payload is final in another slot": {limits.Format, "other", effects{1, 1, 1}, effects{1, 1, 1}},
-		"beside the last release":              {limits.Format - 1, "id", effects{1, 0, 1}, effects{0, others, 0}},
+		"in format 6":                          {6, "id", effects{1, 0, 1}, effects{0, others, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			v, b := proposedAfar(t, c.format)
@@ -87,7 +87,7 @@ func TestAnAnticipatedShareIsRecordedAndSentOnce(t *testing.T) {
 }
 
 func TestAFinalBlockWaitsForTheRecordOfItsAnticipation(t *testing.T) {
-	v, b := proposedAfar(t, limits.Format-1)
+	v, b := proposedAfar(t, 6)
 	b.ID = []byte("id")
 	v.Anticipated(v.now, b.ID, b.Result, b.Signed)
 	v.Executed(v.now, b)

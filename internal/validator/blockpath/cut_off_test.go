@@ -117,7 +117,7 @@ func TestALedgerThatShunsEveryLeaderCausesEverFewerChanges(t *testing.T) {
 
 // The engine would otherwise hand the lead back to it. Most of the other ledger's seats still answer its pings.
 func TestAValidatorThatIsCutOffFromTheCarriersOfALedgerLimpsFromFormat7(t *testing.T) {
-	for format, limps := range map[uint32]bool{limits.Format - 1: false, limits.Format: true} {
+	for format, limps := range map[uint32]bool{6: false, 7: true, limits.Format: true} {
 		w := newWorldIn(t, format)
 		first := w.cash.seat(0)
 		w.sever(func(cash, fx *validator) bool { return cash == first && fx.seat < 3 })

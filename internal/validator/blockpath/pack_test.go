@@ -19,7 +19,7 @@ import (
 
 func TestBatchesTravelCompressedOnlyToLedgersThatCanReadThem(t *testing.T) {
 	const argumentBytes = 20_000
-	for format, want := range map[uint32]bool{limits.SharedFormat: false, limits.Format - 1: false, limits.Format: true} {
+	for format, want := range map[uint32]bool{limits.SharedFormat: false, 6: false, 7: true, limits.Format: true} {
 		w := newWorldIn(t, format)
 		w.forget()
 		w.cash.await(w.cash.seat(0).submit("alice", "fx put "+strings.Repeat("x", argumentBytes)), time.Second)

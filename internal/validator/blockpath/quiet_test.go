@@ -19,9 +19,9 @@ func distantWorld(t *testing.T, format uint32) *world {
 	return w
 }
 
-func TestDistantSharesGoOnlyToTheLeaderFromFormat7(t *testing.T) {
+func TestDistantSharesGoOnlyToTheLeaderFromFormat8(t *testing.T) {
 	const all = seven.Seats * (seven.Seats - 1)
-	for format, want := range map[uint32][2]int{6: {all - 2, all + 2}, limits.Format: {seven.Seats - 1, seven.Seats + 2}} {
+	for format, want := range map[uint32][2]int{7: {all - 2, all + 2}, limits.Format: {seven.Seats - 1, seven.Seats + 2}} {
 		w, shares := distantWorld(t, format), 0
 		w.tamper = func(from, _ *validator, message proto.Message) bool {
 			if notice, _ := message.(*nodepb.Notice); from.l == w.cash && notice.GetReading() != nil {

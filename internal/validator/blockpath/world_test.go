@@ -281,7 +281,7 @@ func (l *toy) start(name string) {
 		},
 		PeerSpeaks: func(_ string, key mesh.Key) uint32 {
 			if other := w.byKey[key]; other != nil && other.earlier {
-				return limits.Format - 1
+				return 6
 			}
 			return limits.Format
 		},

@@ -25,7 +25,7 @@ const (
 	// TickEvery is how often a Router must be told the time.
 	TickEvery = 100 * time.Millisecond
 	// Format is the first whose binaries take packets.
-	Format = 7
+	Format = 8
 	// Overhead is the most that packets add to a message, through the longest chain of relays.
 	Overhead = mostDepth << 10
 
