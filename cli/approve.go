@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto"
 	"errors"
 	"fmt"
 	"maps"
@@ -92,43 +91,15 @@ func (s *session) concerning(copies []motionCopy) ([]motionCopy, error) {
 func (app App) approveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "approve FILE|FOLDER", Short: "Add the approvals of an operator's validators to their ledgers' proposals",
-		Long: `Check a proposal with an operator's validator, and add its seat's approval. That is by the seat's approver, or by its
-node key if it has none.
-
-If the approver's key is offline, check with --dry-run, which prints the fingerprint. Then take the file to that machine, and give
---approver and --fingerprint there. The same signs a cut that 'recover' has checked.`,
-		Example: app.examples("approve admit.proposal --validator /srv/calltree/cash --dry-run",
-			"approve admit.proposal --approver /media/safe/approver --fingerprint 5be1...",
-			"approve admit --validator /srv/calltree --approver /media/safe/approver"),
-		Args: cobra.ExactArgs(1),
+		Example: app.examples("approve admit.proposal --validator /srv/calltree/cash", "approve admit --validator /srv/calltree"),
+		Args:    cobra.ExactArgs(1),
 	}
-	operator, flags := app.validatorsFlags(command), command.Flags()
-	approverDir := flags.String("approver", "", "sign with the key in this approver's `folder`")
-	fingerprints := flags.StringSlice("fingerprint", nil, "with no validator: sign only what has this `hash`; may be repeated")
-	dryRun := flags.Bool("dry-run", false, "make every check, and sign nothing")
-	command.MarkFlagsOneRequired("validator", "approver")
-	command.MarkFlagsMutuallyExclusive("validator", "fingerprint")
-	command.MarkFlagsMutuallyExclusive("approver", "dry-run")
-	command.PreRun = func(*cobra.Command, []string) {
-		if len(operator.folders) == 0 && operator.profile == "" {
-			operator.dir = cmp.Or(operator.dir, *approverDir)
-		}
-	}
+	operator := app.validatorsFlags(command)
+	require(command, "validator")
 	guesses := guessFlag(command)
 	asJSON, consent := jsonFlag(command), consentFlag(command, guesses)
 	shown := new(display)
 	command.RunE = operator.run(func(ctx context.Context, s *session, args []string) error {
-		shown.asJSON = *asJSON
-		var approver crypto.Signer
-		if *approverDir != "" {
-			var err error
-			if approver, err = config.Vault(app.OpenKey).Approver(*approverDir); err != nil {
-				return err
-			}
-			if s.target.validator == "" {
-				return s.approveOffline(ctx, args[0], *fingerprints, approver, shown)
-			}
-		}
 		copies, err := s.loadMotions(args)
 		if err != nil {
 			return err
@@ -151,12 +122,7 @@ If the approver's key is offline, check with --dry-run, which prints the fingerp
 				}
 			}
 		}
-		if *dryRun {
-			return shown.show(ctx, s, ours[0].Motion)
-		}
-		if signer, err = s.seatSigner(ctx, ours[0].Motion, signer, approver); err != nil {
-			return err
-		}
+		shown.asJSON = *asJSON
 		return s.approve(ctx, ours, shown, signer)
 	})
 	return command
@@ -171,8 +137,6 @@ func (app App) checkAble(ctx context.Context, s *session, validator, ledger stri
 		}
 	case *wire.Proposal_Successors:
 		return app.checkSeat(s.target.validator, change.Successors)
-	case *wire.Proposal_Approvers:
-		return checkOwnApprover(s.target.validator, validator, change.Approvers)
 	case *wire.Proposal_Upgrade:
 		return s.checkRelease(ctx, ledger, validator, change.Upgrade, guesses)
 	}

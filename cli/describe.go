@@ -46,14 +46,10 @@ type describedValidator struct {
 	PeerAddress string `json:"peer_address"`
 	APIAddress  string `json:"api_address"`
 	Site        string `json:"site,omitempty"`
-	Approver    string `json:"approver,omitempty"`
 }
 
 func validatorOf(v *wire.Validator, placements []*wire.Placement) describedValidator {
-	return describedValidator{
-		v.Name, hex.EncodeToString(v.NodeKey), v.PeerAddress, v.ApiAddress, sites.Of(placements, v.Name),
-		hex.EncodeToString(v.ApproverKey),
-	}
+	return describedValidator{v.Name, hex.EncodeToString(v.NodeKey), v.PeerAddress, v.ApiAddress, sites.Of(placements, v.Name)}
 }
 
 func (v describedValidator) cells(role string) []any {
@@ -183,9 +179,6 @@ func (s *session) printDescription(d *description) error {
 	t.row("Limits", describeLimits(d.Limits))
 	for seat, v := range d.Validators {
 		t.row(v.cells(fmt.Sprint("Seat ", seat))...)
-		if v.Approver != "" {
-			t.row("", "  approver", v.Approver)
-		}
 	}
 	for _, observer := range d.Observers {
 		t.row(observer.cells("Observer")...)

@@ -45,7 +45,6 @@ func (app App) assembleCommand() *cobra.Command {
 			}
 			for _, ledger := range ledgers {
 				printSites(command.ErrOrStderr(), ledger)
-				printApprovers(command.ErrOrStderr(), ledger.Validators)
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Every operator should see this id:\n%x\n", args[1], sha256.Sum256(data))
 			return nil
@@ -175,9 +174,6 @@ func showValidators(out io.Writer, set *wire.ValidatorSet) error {
 	table := newTable(out, "SEAT", "VALIDATOR", "PEERS", "CLIENTS", "NODE KEY")
 	for seat, validator := range set.Validators {
 		table.row(seat, validator.Name, validator.PeerAddress, validator.ApiAddress, fmt.Sprintf("%x", validator.NodeKey))
-		if validator.HasApprover() {
-			table.row("", "", "", "  approver", fmt.Sprintf("%x", validator.ApproverKey))
-		}
 	}
 	return table.Flush()
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/internal/ops/watch"
-	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // A wait asks again after a pause that doubles, since every round costs the validators new connections.
@@ -112,9 +111,6 @@ func printWarnings(out io.Writer, report []watch.Health) {
 	for _, health := range report {
 		for _, warning := range slices.Concat(health.Warnings, health.Slow) {
 			_, _ = fmt.Fprintf(out, "%s: %s\n", health.Ledger, warning)
-		}
-		if rule.Approvers.In(health.Format) {
-			printApprovers(out, health.Validators)
 		}
 	}
 }

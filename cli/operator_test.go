@@ -157,10 +157,6 @@ func TestEachOperatorCanCheckTheGenesis(t *testing.T) {
 		t.Error("the same plan gave another genesis")
 	}
 
-	c.run("approver init %s", c.path("approver"))
-	c.run("approver attach %s %s", c.path("approver/approver.json"), c.path("east5"))
-	c.try("validator check %s", c.path("east5")).exits(1).says("does not have the approver")
-
 	c.pass("east1/node.key", "east3/node.key")
 	c.try("validator check %s", c.path("east3")).exits(1).says("does not match")
 	write(t, c.path("east2/first.jsonl"), firstState("east")+`{"key":"east/wallet/of/me","value":9}`)

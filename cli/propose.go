@@ -80,7 +80,7 @@ The commands review, approve and enact take that folder.`
 func (app App) proposeCommand() *cobra.Command {
 	command := group("propose", "Write a change to a ledger as a file, for a quorum of its validators to approve",
 		app.proposeRotation(), app.proposeNewSeat(), app.proposeLostSeat(), app.proposeSameSeats(),
-		app.proposeApprovers(), app.proposeScheme(), app.proposeMember(), app.proposeKey(), app.proposeRetirement(),
+		app.proposeScheme(), app.proposeMember(), app.proposeKey(), app.proposeRetirement(),
 		app.proposeRemoval(), app.proposeLedger(), app.proposeExpulsion(), app.proposeCut(), app.proposeReconciled(),
 		app.proposeReopening(), app.proposeSettlement(),
 		app.proposeObserver(), app.proposeDismissal(), app.proposeSites(), app.proposeTogether(),

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -78,7 +77,7 @@ func (now standing) resize(proposal *wire.Proposal, rotation *wire.Rotation) err
 		return err
 	}
 	proposal.Change = &wire.Proposal_Rotation{Rotation: rotation}
-	return cmp.Or(certify.CheckSet(certify.NewVerifier(), now.validators().After(rotation)), now.checkNewcomer(rotation))
+	return certify.CheckSet(certify.NewVerifier(), now.validators().After(rotation))
 }
 
 // checkWaiting refuses to change one seat while another is changing.

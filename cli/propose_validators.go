@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"strconv"
 
@@ -28,10 +27,9 @@ func (app App) proposeRotation() *cobra.Command {
 			if err := now.checkWaiting(uint32(seat)); err != nil {
 				return err
 			}
-			rotation := &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}
-			proposal.Change = &wire.Proposal_Rotation{Rotation: rotation}
+			proposal.Change = &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}}
 			now.addSite(proposal, newcomer.Name, site)
-			return cmp.Or(certify.NewVerifier().Validator(newcomer), now.checkNewcomer(rotation))
+			return certify.NewVerifier().Validator(newcomer)
 		})
 }
 

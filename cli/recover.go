@@ -23,7 +23,7 @@ import (
 // recoverFlags are the sources of a recovery, as its operator names them.
 type recoverFlags struct {
 	from, receipts, trusted  []string
-	without, approvers       []string
+	without                  []string
 	state                    []byte
 	credentials, key, export string
 	keep                     string
@@ -58,8 +58,7 @@ been restarted. Otherwise it may have signed blocks that are lost, and the comma
 
 The ledger can then go on only by a cut, which a majority of its operators sign. They pass one file round, and each runs this
 command with --cut FILE and the same sources. The first drafts it. Each checks it against the sources, and SIGNS it. Once it has
-enough signatures, the command fills the folder, so those who signed earlier run it again. A seat that has an approver signs
-with --approver, or else the command prints the fingerprint with which 'approve' signs the file on the approver's machine.
+enough signatures, the command fills the folder, so those who signed earlier run it again.
 
 With --dry-run and no --from or --cut, it also rebuilds the ledger from each validator's own backup alone, and reads all the
 history there. It fails if any of that is damaged or missing.`,
@@ -119,7 +118,6 @@ history there. It fails if any of that is damaged or missing.`,
 	flags.BoolVar(&given.acceptDamage, "accept-damage", false, "do without what a damaged source should have had")
 	flags.BoolVar(&given.dryRun, "dry-run", false, "rebuild the ledger in $TMPDIR, say what would be done, and change nothing")
 	flags.StringVar(&given.cut.File, "cut", "", "draft, sign or enter the cut in this `file`")
-	flags.StringArrayVar(&given.approvers, "approver", nil, "sign the cut with the key in this approver's `folder`")
 	flags.StringArrayVar(&given.seats, "seat", nil, "in a new cut, give a lost validator's seat to a newcomer: `SEAT=FILE`")
 	flags.StringArrayVar(&given.barred, "bar", nil, "in a new cut, bar the key in a member's public `file`, since it was replaced")
 	flags.StringArrayVar(&given.rivals, "supersede", nil, "in a new cut, supersede a rival `file` that a peer has accepted")
@@ -154,13 +152,6 @@ func (app App) planRecovery(folders []string, given recoverFlags) (request valid
 	if request.Cut, err = given.cutRequest(); err != nil {
 		return request, err
 	}
-	for _, folder := range given.approvers {
-		approver, err := config.Vault(app.OpenKey).Approver(folder)
-		if err != nil {
-			return request, err
-		}
-		request.Cut.Approvers = append(request.Cut.Approvers, approver)
-	}
 	nodeOf := app.nodeOf
 	if given.export != "" {
 		nodeOf = app.nodeWithAnyKey
@@ -181,9 +172,6 @@ func (app App) planRecovery(folders []string, given recoverFlags) (request valid
 			return request, err
 		}
 		request.Validators = append(request.Validators, cfg)
-		if request.Cut != nil {
-			request.Cut.Attached[cfg.Name] = config.AttachedApprover(folder)
-		}
 	}
 	for _, source := range given.from {
 		access.Location = source
@@ -213,13 +201,11 @@ func (given recoverFlags) cutRequest() (request *validator.CutRequest, err error
 	if given.cut.File == "" {
 		if len(given.seats)+len(given.barred)+len(given.rivals) > 0 {
 			err = usageError("--seat, --bar and --supersede need --cut")
-		} else if len(given.approvers) > 0 {
-			err = usageError("--approver needs --cut")
 		}
 		return request, err
 	}
 	request = &given.cut
-	request.Seats, request.Attached = map[int]*wire.Validator{}, map[string][]byte{}
+	request.Seats = map[int]*wire.Validator{}
 	for _, pair := range given.seats {
 		number, path, _ := strings.Cut(pair, "=")
 		seat, err := strconv.Atoi(number)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"harbourline.example/calltree/internal/protocol/cut"
@@ -156,11 +155,7 @@ func (r *recoveryReport) fields() map[string]any {
 		"validators": fates, "states": states, "histories": histories, "left_out": found.LeftOut,
 	}
 	if draft := found.Draft; draft != nil {
-		state := map[string]any{"lacks_signatures": draft.Missing()}
-		if r.needsApprover() {
-			state["fingerprint"] = fmt.Sprintf("%x", draft.Fingerprint())
-		}
-		fields["cut"] = state
+		fields["cut"] = map[string]any{"lacks_signatures": draft.Missing()}
 	}
 	return fields
 }
@@ -188,17 +183,7 @@ func (r *recoveryReport) conclude() error {
 	return nil
 }
 
-// needsApprover is false in a dry run, after which the validator could still vote in the epoch that the cut ends.
-func (r *recoveryReport) needsApprover() bool {
-	return !r.dryRun && r.found.Draft.Missing() > 0 &&
-		slices.ContainsFunc(r.found.Verdicts, func(v validator.Verdict) bool { return v.NeedsApprover })
-}
-
 func (r *recoveryReport) concludeCut(draft *cut.Draft) error {
-	if r.needsApprover() {
-		r.advise("The cut is checked. Have your approver sign its file, with `approve --approver FOLDER --fingerprint %x`.",
-			draft.Fingerprint())
-	}
 	if draft.Missing() > 0 {
 		r.advise("The cut needs %d more signatures. Pass its file on, and run this again when it has them.", draft.Missing())
 		return nil

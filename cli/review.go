@@ -77,9 +77,7 @@ type shownMotion struct {
 
 // display shows a command's proposals. It spells out changes only for the first ledger that has them.
 type display struct {
-	asJSON bool
-	// offline asks no ledger anything.
-	offline bool
+	asJSON  bool
 	shown   []*govern.Motion
 	impacts impacts
 }
@@ -97,26 +95,18 @@ func (d *display) alike(motion *govern.Motion) *govern.Motion {
 	return nil
 }
 
-// validatorsFor returns those of a proposal's ledger, and looks for later ones if it must, or if the proposal hints at some. An
-// approval by an unknown key is most likely that of a validator or an approver who has come since the folder last looked.
-func (s *session) validatorsFor(ctx context.Context, motion *govern.Motion, must bool) *wire.ValidatorSet {
-	if known := s.Trust().Validators(motion.Ledger); must || motion.Strangers(known) > 0 || motion.Epoch > known.GetEpoch() {
+// show shows every field of a proposal, since whoever approves it signs them all.
+func (d *display) show(ctx context.Context, s *session, motion *govern.Motion) error {
+	// An approval by an unknown key is most likely that of a validator who has been seated since the folder last looked.
+	// A change of seats is described by who holds them, and may name no epoch.
+	seats := slices.ContainsFunc(motion.Parts(), func(p *wire.Proposal) bool { return p.GetRotation() != nil || p.GetSite() != nil })
+	if known := s.Trust().Validators(motion.Ledger); seats || motion.Strangers(known) > 0 || motion.Epoch > known.GetEpoch() {
 		validators, _ := s.Validators(motion.Ledger)
 		ctx, cancel := client.Within(ctx, handoverPatience, validators...)
 		defer cancel()
 		s.RefreshLedgers(ctx, motion.Ledger)
 	}
-	return s.Trust().Validators(motion.Ledger)
-}
-
-// show shows every field of a proposal, since whoever approves it signs them all.
-func (d *display) show(ctx context.Context, s *session, motion *govern.Motion) error {
-	// A change of seats is described by who holds them, and may name no epoch.
-	seats := slices.ContainsFunc(motion.Parts(), func(p *wire.Proposal) bool { return p.GetRotation() != nil || p.GetSite() != nil })
 	set := s.Trust().Validators(motion.Ledger)
-	if !d.offline {
-		set = s.validatorsFor(ctx, motion, seats)
-	}
 	approvers := []string{}
 	for _, approver := range motion.Approvers(set) {
 		approvers = append(approvers, approver.Name)
@@ -126,14 +116,10 @@ func (d *display) show(ctx context.Context, s *session, motion *govern.Motion) e
 		if err != nil {
 			return err
 		}
-		shown := shownMotion{
+		return printJSON(s.out, shownMotion{
 			Ledger: motion.Ledger, Number: motion.Number, Fingerprint: fmt.Sprintf("%x", motion.Digest()), Approvers: approvers,
-			Proposal: proposal, Impact: d.impacts[motion],
-		}
-		if !d.offline {
-			shown.Inventory = s.inventoryOf(ctx, motion)
-		}
-		return printJSON(s.out, shown)
+			Proposal: proposal, Inventory: s.inventoryOf(ctx, motion), Impact: d.impacts[motion],
+		})
 	}
 	table := newTable(s.out)
 	describeTerms(table, motion, s.network.Genesis.Name)
@@ -147,13 +133,17 @@ func (d *display) show(ctx context.Context, s *session, motion *govern.Motion) e
 	for _, part := range parts {
 		describeChange(table, part, set)
 	}
+	if motion.GetReopening() != nil {
+		s.describeInventory(ctx, table, motion)
+	}
 	if seats {
 		table.row("  seats as in", fmt.Sprintf("epoch %d, the latest that could be found", set.GetEpoch()))
 	}
-	if d.offline {
-		table.row("Approvals", "yours is added. They cannot be counted offline, so run `review` at your validator")
-	} else {
-		s.describeStanding(ctx, table, motion, set, approvers)
+	s.describeLayout(ctx, table, motion.Proposal, set)
+	table.row("Approvals", fmt.Sprintf("%d of the %d needed  %s", len(approvers), set.Quorum(), strings.Join(approvers, ", ")))
+	if strangers := motion.Strangers(set); strangers > 0 {
+		table.row("  not counted", fmt.Sprintf("%d by keys with no seat in epoch %d, the latest that could be found; "+
+			"enact counts any that were seated later", strangers, set.GetEpoch()))
 	}
 	table.row("Fingerprint", fmt.Sprintf("%x", motion.Digest()))
 	table.row()
@@ -167,19 +157,6 @@ func (d *display) show(ctx context.Context, s *session, motion *govern.Motion) e
 		}
 	}
 	return err
-}
-
-// describeStanding shows what depends on the ledger as it is now.
-func (s *session) describeStanding(ctx context.Context, t table, motion *govern.Motion, set *wire.ValidatorSet, names []string) {
-	if motion.GetReopening() != nil {
-		s.describeInventory(ctx, t, motion)
-	}
-	s.describeLayout(ctx, t, motion.Proposal, set)
-	t.row("Approvals", fmt.Sprintf("%d of the %d needed  %s", len(names), set.Quorum(), strings.Join(names, ", ")))
-	if strangers := motion.Strangers(set); strangers > 0 {
-		t.row("  not counted", fmt.Sprintf("%d by keys with no seat in epoch %d, the latest that could be found; "+
-			"enact counts any that were seated later", strangers, set.GetEpoch()))
-	}
 }
 
 func describeTerms(t table, motion *govern.Motion, consortium string) {
@@ -232,8 +209,6 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		t.row("Change", fmt.Sprintf("begin epoch %d of %s with another certificate scheme", next.Epoch, next.Ledger))
 		t.row("  only if", "these are its validators already")
 		describeSet(t, next)
-	case *wire.Proposal_Approvers:
-		describeApprovers(t, change.Approvers, set)
 	case *wire.Proposal_Limits:
 		t.row("Change", "set the limits: "+describeLimits(change.Limits))
 	case *wire.Proposal_Activation:
@@ -283,9 +258,6 @@ func describeValidator(t table, validator *wire.Validator) {
 	t.row("  node key", fmt.Sprintf("%x", validator.GetNodeKey()))
 	t.row("  BLS key", fmt.Sprintf("%x", validator.GetBlsKey()))
 	t.row("  its proof", fmt.Sprintf("%x", validator.GetBlsPossession()))
-	if validator.HasApprover() {
-		t.row("  approver", fmt.Sprintf("%x", validator.ApproverKey))
-	}
 }
 
 func describeMember(t table, member *wire.Member) {

@@ -13,11 +13,9 @@ import (
 var twoLedgers = []string{`# At inst01 to inst07
 mkdir -p "$BACKUP"; [[ $ME == inst07 ]] && ships=$BACKUP
 calltree validator init cash --name "$ME" --ledger cash --peer-address "$PEER" --api-address "$API" --backup "$ships"
-calltree approver init approver && calltree approver attach approver/approver.json cash
 cp cash/public.json "$SHARED/$ME.json"
 `, `# At inst11 to inst14
 calltree validator init title --name "$ME" --ledger title --peer-address "$PEER" --api-address "$API"
-calltree approver init approver && calltree approver attach approver/approver.json title
 cp title/public.json "$SHARED/$ME.json"
 `, `# At inst41
 calltree member init "$ME" network && cp "network/members/$ME.json" "$SHARED" && cd "$SHARED"

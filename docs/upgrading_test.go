@@ -43,7 +43,7 @@ func TestUpgrading(t *testing.T) {
 	}
 	// The notes on CPU and disks are about the machine that runs the test.
 	const notes = `(cash: (no validator or observer ships a backup|short of CPU:|slow disk:).*\n)*`
-	switched := regexp.MustCompile(`FORMAT +LEADS BECAUSE\ncash .* 7 +\S+\n` + notes + `cash: no seat has an approver.*\n$`)
+	switched := regexp.MustCompile(`FORMAT +LEADS BECAUSE\ncash .* 7 +\S+\n` + notes + `$`)
 	if !switched.MatchString(output) {
 		t.Errorf("health does not show format 7:\n%s", output)
 	}

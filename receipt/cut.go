@@ -150,10 +150,6 @@ func (t *Trust) Accept(file *wire.Succession, rejected ...CallID) error {
 	if err != nil {
 		return err
 	}
-	if line.cuts() > known.cuts() && line.leavesByReplacedKey(known) {
-		return fmt.Errorf("cut %s of %s goes back on a change of approvers, and is signed by a key that has had no say since",
-			line.cutName(), header.Ledger)
-	}
 	t.bar(hashIDs(rejected))
 	return t.adopt(line)
 }
@@ -243,25 +239,9 @@ func (l lineage) signedFrom(known lineage) bool {
 	}
 	n := slices.IndexFunc(l.ends, func(end anchor.Header) bool { return end.Cut.GetNumber() > known.cuts() })
 	seated := slices.DeleteFunc(certify.Seats(l.handovers[n].Signers), func(seat int) bool {
-		return current.ApprovingSeat(l.sets[n].Validators[seat].ApprovalKey()) < 0
+		return current.Seat(l.sets[n].Validators[seat].NodeKey) < 0
 	})
 	return len(seated) >= current.Witnesses()
-}
-
-// leavesByReplacedKey reports whether a lineage leaves the known one by a cut that some key has signed whose seat is known to
-// have another approver now. A validator keeps its node key when it gets one, so such keys could otherwise cut the epoch before.
-func (l lineage) leavesByReplacedKey(known lineage) bool {
-	n, current := 0, known.newest()
-	for n < min(len(l.ends), len(known.ends)) && bytes.Equal(l.ends[n].Encoded, known.ends[n].Encoded) {
-		n++
-	}
-	if n == min(len(l.ends), len(known.ends)) || l.ends[n].Cut == nil {
-		return false
-	}
-	return slices.ContainsFunc(certify.Seats(l.handovers[n].Signers), func(seat int) bool {
-		signer := l.sets[n].Validators[seat]
-		return current.Seat(signer.NodeKey) >= 0 && current.ApprovingSeat(signer.ApprovalKey()) < 0
-	})
 }
 
 // lastCut returns the index of the latest cut among the handovers, or -1.

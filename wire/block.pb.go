@@ -361,8 +361,7 @@ func (x *Header) GetCuts() uint32 {
 }
 
 // Cut makes a handover one that nobody follows without being told to. Its block has no leaves, and is one above the last that
-// is kept. A majority of the epoch's seats sign it with the keys that approve proposals, under either scheme, and their signatures
-// lie end to end in seat order.
+// is kept. A majority of the epoch's node keys sign it, under either scheme, and their signatures lie end to end in seat order.
 type Cut struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It counts from 1.

@@ -1318,11 +1318,9 @@ type Answer struct {
 	// With a page, if the listing's prefix began with #timer/. From format 7.
 	Timers *TimerPage `protobuf:"bytes,60,opt,name=timers,proto3" json:"timers,omitempty"`
 	// A page of a port's orders, as package port encodes it. Outside systems rely on this field's number.
-	Orders    []byte        `protobuf:"bytes,30,opt,name=orders,proto3" json:"orders,omitempty"`
-	Port      *PortReply    `protobuf:"bytes,31,opt,name=port,proto3" json:"port,omitempty"`
-	Delegates *DelegatePage `protobuf:"bytes,50,opt,name=delegates,proto3" json:"delegates,omitempty"`
-	// With a page, if the listing's prefix was #enacted/. From format 7.
-	Enactments    []*Enactment `protobuf:"bytes,460,rep,name=enactments,proto3" json:"enactments,omitempty"`
+	Orders        []byte        `protobuf:"bytes,30,opt,name=orders,proto3" json:"orders,omitempty"`
+	Port          *PortReply    `protobuf:"bytes,31,opt,name=port,proto3" json:"port,omitempty"`
+	Delegates     *DelegatePage `protobuf:"bytes,50,opt,name=delegates,proto3" json:"delegates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1430,13 +1428,6 @@ func (x *Answer) GetPort() *PortReply {
 func (x *Answer) GetDelegates() *DelegatePage {
 	if x != nil {
 		return x.Delegates
-	}
-	return nil
-}
-
-func (x *Answer) GetEnactments() []*Enactment {
-	if x != nil {
-		return x.Enactments
 	}
 	return nil
 }
@@ -1813,7 +1804,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\bcontract\x18\x04 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x18\n" +
-	"\aparties\x18\a \x03(\tR\aparties\"\x95\x04\n" +
+	"\aparties\x18\a \x03(\tR\aparties\"\xe4\x03\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12(\n" +
 	"\x05fault\x18\x02 \x01(\v2\x12.calltree.v1.FaultR\x05fault\x12*\n" +
@@ -1825,10 +1816,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\x06timers\x18< \x01(\v2\x16.calltree.v1.TimerPageR\x06timers\x12\x16\n" +
 	"\x06orders\x18\x1e \x01(\fR\x06orders\x12*\n" +
 	"\x04port\x18\x1f \x01(\v2\x16.calltree.v1.PortReplyR\x04port\x127\n" +
-	"\tdelegates\x182 \x01(\v2\x19.calltree.v1.DelegatePageR\tdelegates\x127\n" +
-	"\n" +
-	"enactments\x18\xcc\x03 \x03(\v2\x16.calltree.v1.EnactmentR\n" +
-	"enactments\"E\n" +
+	"\tdelegates\x182 \x01(\v2\x19.calltree.v1.DelegatePageR\tdelegatesJ\x06\b\xcc\x03\x10\xcd\x03\"E\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12(\n" +
 	"\x05fault\x18\x02 \x01(\v2\x12.calltree.v1.FaultR\x05fault\"N\n" +
@@ -1902,7 +1890,6 @@ var file_calltree_v1_call_proto_goTypes = []any{
 	(*InboxPage)(nil),     // 25: calltree.v1.InboxPage
 	(*PortReply)(nil),     // 26: calltree.v1.PortReply
 	(*DelegatePage)(nil),  // 27: calltree.v1.DelegatePage
-	(*Enactment)(nil),     // 28: calltree.v1.Enactment
 }
 var file_calltree_v1_call_proto_depIdxs = []int32{
 	17, // 0: calltree.v1.SignedCall.signatures:type_name -> calltree.v1.Signature
@@ -1927,16 +1914,15 @@ var file_calltree_v1_call_proto_depIdxs = []int32{
 	15, // 19: calltree.v1.Answer.timers:type_name -> calltree.v1.TimerPage
 	26, // 20: calltree.v1.Answer.port:type_name -> calltree.v1.PortReply
 	27, // 21: calltree.v1.Answer.delegates:type_name -> calltree.v1.DelegatePage
-	28, // 22: calltree.v1.Answer.enactments:type_name -> calltree.v1.Enactment
-	7,  // 23: calltree.v1.Value.fault:type_name -> calltree.v1.Fault
-	16, // 24: calltree.v1.TimerPage.timers:type_name -> calltree.v1.Timer
-	7,  // 25: calltree.v1.Timer.refusal:type_name -> calltree.v1.Fault
-	7,  // 26: calltree.v1.Timer.rejection:type_name -> calltree.v1.Fault
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	7,  // 22: calltree.v1.Value.fault:type_name -> calltree.v1.Fault
+	16, // 23: calltree.v1.TimerPage.timers:type_name -> calltree.v1.Timer
+	7,  // 24: calltree.v1.Timer.refusal:type_name -> calltree.v1.Fault
+	7,  // 25: calltree.v1.Timer.rejection:type_name -> calltree.v1.Fault
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_call_proto_init() }

@@ -1116,20 +1116,6 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Enactments) > 0 {
-		for iNdEx := len(m.Enactments) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Enactments[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1c
-			i--
-			dAtA[i] = 0xe2
-		}
-	}
 	if m.Timers != nil {
 		size, err := m.Timers.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1995,12 +1981,6 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Timers != nil {
 		l = m.Timers.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.Enactments) > 0 {
-		for _, e := range m.Enactments {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5692,40 +5672,6 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				m.Timers = &TimerPage{}
 			}
 			if err := m.Timers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 460:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Enactments", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Enactments = append(m.Enactments, &Enactment{})
-			if err := m.Enactments[len(m.Enactments)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10049,40 +9995,6 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Timers = &TimerPage{}
 			}
 			if err := m.Timers.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 460:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Enactments", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Enactments = append(m.Enactments, &Enactment{})
-			if err := m.Enactments[len(m.Enactments)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -380,7 +380,7 @@ func (x *Member) GetOldKey() []byte {
 type Validator struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The Ed25519 key for links, ordering, clock readings and Ed25519 certificates.
+	// The Ed25519 key for links, ordering, clock readings, approvals and Ed25519 certificates.
 	NodeKey []byte `protobuf:"bytes,2,opt,name=node_key,json=nodeKey,proto3" json:"node_key,omitempty"`
 	// The compressed BLS12-381 key in G2, and the proof that its owner holds it.
 	BlsKey        []byte `protobuf:"bytes,3,opt,name=bls_key,json=blsKey,proto3" json:"bls_key,omitempty"`
@@ -388,9 +388,7 @@ type Validator struct {
 	// host:port for other validators.
 	PeerAddress string `protobuf:"bytes,5,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	// host:port for clients.
-	ApiAddress string `protobuf:"bytes,6,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
-	// From format 7: the Ed25519 key that approves proposals and signs cuts for this seat. Without one, the node key does.
-	ApproverKey   []byte `protobuf:"bytes,460,opt,name=approver_key,json=approverKey,proto3" json:"approver_key,omitempty"`
+	ApiAddress    string `protobuf:"bytes,6,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,13 +463,6 @@ func (x *Validator) GetApiAddress() string {
 		return x.ApiAddress
 	}
 	return ""
-}
-
-func (x *Validator) GetApproverKey() []byte {
-	if x != nil {
-		return x.ApproverKey
-	}
-	return nil
 }
 
 // ValidatorSet is a ledger's validators for one epoch, by seat.
@@ -733,7 +724,6 @@ type Proposal struct {
 	//	*Proposal_Port
 	//	*Proposal_PortRepair
 	//	*Proposal_HeldTimers
-	//	*Proposal_Approvers
 	Change        isProposal_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1005,15 +995,6 @@ func (x *Proposal) GetHeldTimers() *HeldTimers {
 	return nil
 }
 
-func (x *Proposal) GetApprovers() *Approvers {
-	if x != nil {
-		if x, ok := x.Change.(*Proposal_Approvers); ok {
-			return x.Approvers
-		}
-	}
-	return nil
-}
-
 type isProposal_Change interface {
 	isProposal_Change()
 }
@@ -1115,11 +1096,6 @@ type Proposal_HeldTimers struct {
 	HeldTimers *HeldTimers `protobuf:"bytes,70,opt,name=held_timers,json=heldTimers,proto3,oneof"`
 }
 
-type Proposal_Approvers struct {
-	// From format 7.
-	Approvers *Approvers `protobuf:"bytes,460,opt,name=approvers,proto3,oneof"`
-}
-
 func (*Proposal_Rotation) isProposal_Change() {}
 
 func (*Proposal_Member) isProposal_Change() {}
@@ -1160,274 +1136,6 @@ func (*Proposal_PortRepair) isProposal_Change() {}
 
 func (*Proposal_HeldTimers) isProposal_Change() {}
 
-func (*Proposal_Approvers) isProposal_Change() {}
-
-// Approvers gives some seats an approver, or another one. The next epoch begins at once, with the same validators.
-type Approvers struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seats         []*Approver            `protobuf:"bytes,1,rep,name=seats,proto3" json:"seats,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Approvers) Reset() {
-	*x = Approvers{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Approvers) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Approvers) ProtoMessage() {}
-
-func (x *Approvers) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Approvers.ProtoReflect.Descriptor instead.
-func (*Approvers) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Approvers) GetSeats() []*Approver {
-	if x != nil {
-		return x.Seats
-	}
-	return nil
-}
-
-// Approver is the key that approves for a validator's seat.
-type Approver struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Validator     string                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Approver) Reset() {
-	*x = Approver{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Approver) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Approver) ProtoMessage() {}
-
-func (x *Approver) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Approver.ProtoReflect.Descriptor instead.
-func (*Approver) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Approver) GetValidator() string {
-	if x != nil {
-		return x.Validator
-	}
-	return ""
-}
-
-func (x *Approver) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-// Enactment is a ledger's record of a proposal that it has enacted.
-type Enactment struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many proposals the ledger had enacted or refused before.
-	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Epoch  uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
-	TimeMs int64  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// What the approvers signed.
-	Digest []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
-	// What it changed, in words.
-	Subjects []string `protobuf:"bytes,6,rep,name=subjects,proto3" json:"subjects,omitempty"`
-	// Those that counted, in the order of the seats.
-	Approvals []*SeatApproval `protobuf:"bytes,7,rep,name=approvals,proto3" json:"approvals,omitempty"`
-	// The encoded Proposal. Only an auditor is shown it, since a settlement may carry a member's receipt.
-	Proposal      []byte `protobuf:"bytes,8,opt,name=proposal,proto3" json:"proposal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Enactment) Reset() {
-	*x = Enactment{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Enactment) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Enactment) ProtoMessage() {}
-
-func (x *Enactment) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Enactment.ProtoReflect.Descriptor instead.
-func (*Enactment) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Enactment) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Enactment) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Enactment) GetHeight() uint64 {
-	if x != nil {
-		return x.Height
-	}
-	return 0
-}
-
-func (x *Enactment) GetTimeMs() int64 {
-	if x != nil {
-		return x.TimeMs
-	}
-	return 0
-}
-
-func (x *Enactment) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
-func (x *Enactment) GetSubjects() []string {
-	if x != nil {
-		return x.Subjects
-	}
-	return nil
-}
-
-func (x *Enactment) GetApprovals() []*SeatApproval {
-	if x != nil {
-		return x.Approvals
-	}
-	return nil
-}
-
-func (x *Enactment) GetProposal() []byte {
-	if x != nil {
-		return x.Proposal
-	}
-	return nil
-}
-
-// SeatApproval is one seat's approval of a proposal.
-type SeatApproval struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Validator string                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
-	Signature *Signature             `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The seat had no approver.
-	ByNodeKey     bool `protobuf:"varint,3,opt,name=by_node_key,json=byNodeKey,proto3" json:"by_node_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SeatApproval) Reset() {
-	*x = SeatApproval{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SeatApproval) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SeatApproval) ProtoMessage() {}
-
-func (x *SeatApproval) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SeatApproval.ProtoReflect.Descriptor instead.
-func (*SeatApproval) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *SeatApproval) GetValidator() string {
-	if x != nil {
-		return x.Validator
-	}
-	return ""
-}
-
-func (x *SeatApproval) GetSignature() *Signature {
-	if x != nil {
-		return x.Signature
-	}
-	return nil
-}
-
-func (x *SeatApproval) GetByNodeKey() bool {
-	if x != nil {
-		return x.ByNodeKey
-	}
-	return false
-}
-
 // Reopening confirms what a ledger allows after its cut. It stays closed until then.
 type Reopening struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1441,7 +1149,7 @@ type Reopening struct {
 
 func (x *Reopening) Reset() {
 	*x = Reopening{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1161,7 @@ func (x *Reopening) String() string {
 func (*Reopening) ProtoMessage() {}
 
 func (x *Reopening) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1174,7 @@ func (x *Reopening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reopening.ProtoReflect.Descriptor instead.
 func (*Reopening) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{13}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reopening) GetDigest() []byte {
@@ -1495,7 +1203,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1215,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1228,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{14}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Changes) GetParts() []*Proposal {
@@ -1542,7 +1250,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1262,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1275,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{15}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Upgrade) GetFormat() uint32 {
@@ -1610,7 +1318,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[16]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1330,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[16]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1343,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{16}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settlement) GetRoot() string {
@@ -1718,7 +1426,7 @@ type SettlementEvidence struct {
 
 func (x *SettlementEvidence) Reset() {
 	*x = SettlementEvidence{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[17]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1438,7 @@ func (x *SettlementEvidence) String() string {
 func (*SettlementEvidence) ProtoMessage() {}
 
 func (x *SettlementEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[17]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1451,7 @@ func (x *SettlementEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementEvidence.ProtoReflect.Descriptor instead.
 func (*SettlementEvidence) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{17}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SettlementEvidence) GetStatements() [][]byte {
@@ -1785,7 +1493,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[18]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1505,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[18]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1518,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{18}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fence) GetRoot() string {
@@ -1844,7 +1552,7 @@ type Rotation struct {
 
 func (x *Rotation) Reset() {
 	*x = Rotation{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[19]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1564,7 @@ func (x *Rotation) String() string {
 func (*Rotation) ProtoMessage() {}
 
 func (x *Rotation) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[19]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1577,7 @@ func (x *Rotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rotation.ProtoReflect.Descriptor instead.
 func (*Rotation) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{19}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Rotation) GetSeat() uint32 {
@@ -1916,7 +1624,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[20]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +1636,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[20]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +1649,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{20}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Activation) GetContract() *ContractVersion {
@@ -1983,7 +1691,7 @@ type RawIds struct {
 
 func (x *RawIds) Reset() {
 	*x = RawIds{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[21]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +1703,7 @@ func (x *RawIds) String() string {
 func (*RawIds) ProtoMessage() {}
 
 func (x *RawIds) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[21]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +1716,7 @@ func (x *RawIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawIds.ProtoReflect.Descriptor instead.
 func (*RawIds) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{21}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RawIds) GetPrefixes() []string {
@@ -2018,7 +1726,7 @@ func (x *RawIds) GetPrefixes() []string {
 	return nil
 }
 
-// Decree is a proposal with its approvals, which are signatures by the seats' approvers, or by the node keys of seats that have none.
+// Decree is a proposal with its approvals, which are signatures by node keys.
 type Decree struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Proposal      []byte                 `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
@@ -2029,7 +1737,7 @@ type Decree struct {
 
 func (x *Decree) Reset() {
 	*x = Decree{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[22]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +1749,7 @@ func (x *Decree) String() string {
 func (*Decree) ProtoMessage() {}
 
 func (x *Decree) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[22]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +1762,7 @@ func (x *Decree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decree.ProtoReflect.Descriptor instead.
 func (*Decree) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{22}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Decree) GetProposal() []byte {
@@ -2084,7 +1792,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[23]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +1804,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[23]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +1817,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{23}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Signature) GetPublicKey() []byte {
@@ -2144,7 +1852,7 @@ type Countersignature struct {
 
 func (x *Countersignature) Reset() {
 	*x = Countersignature{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[24]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +1864,7 @@ func (x *Countersignature) String() string {
 func (*Countersignature) ProtoMessage() {}
 
 func (x *Countersignature) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[24]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +1877,7 @@ func (x *Countersignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Countersignature.ProtoReflect.Descriptor instead.
 func (*Countersignature) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{24}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Countersignature) GetPublicKey() []byte {
@@ -2216,7 +1924,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x18\n" +
 	"\aauditor\x18\x03 \x01(\bR\aauditor\x12\x17\n" +
-	"\aold_key\x18\x04 \x01(\fR\x06oldKey\"\xe2\x01\n" +
+	"\aold_key\x18\x04 \x01(\fR\x06oldKey\"\xc6\x01\n" +
 	"\tValidator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bnode_key\x18\x02 \x01(\fR\anodeKey\x12\x17\n" +
@@ -2224,8 +1932,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x0ebls_possession\x18\x04 \x01(\fR\rblsPossession\x12!\n" +
 	"\fpeer_address\x18\x05 \x01(\tR\vpeerAddress\x12\x1f\n" +
 	"\vapi_address\x18\x06 \x01(\tR\n" +
-	"apiAddress\x12\"\n" +
-	"\fapprover_key\x18\xcc\x03 \x01(\fR\vapproverKey\"\xa1\x01\n" +
+	"apiAddressJ\x06\b\xcc\x03\x10\xcd\x03\"\xa1\x01\n" +
 	"\fValidatorSet\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
@@ -2244,7 +1951,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\x12\x1f\n" +
 	"\vblock_steps\x18\x06 \x01(\rR\n" +
 	"blockSteps\x12$\n" +
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xb0\t\n" +
+	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xff\b\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -2286,27 +1993,8 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\vport_repair\x18= \x01(\v2\x17.calltree.v1.PortRepairH\x00R\n" +
 	"portRepair\x12:\n" +
 	"\vheld_timers\x18F \x01(\v2\x17.calltree.v1.HeldTimersH\x00R\n" +
-	"heldTimers\x127\n" +
-	"\tapprovers\x18\xcc\x03 \x01(\v2\x16.calltree.v1.ApproversH\x00R\tapproversB\b\n" +
-	"\x06change\"8\n" +
-	"\tApprovers\x12+\n" +
-	"\x05seats\x18\x01 \x03(\v2\x15.calltree.v1.ApproverR\x05seats\":\n" +
-	"\bApprover\x12\x1c\n" +
-	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\xf3\x01\n" +
-	"\tEnactment\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\fR\x06digest\x12\x1a\n" +
-	"\bsubjects\x18\x06 \x03(\tR\bsubjects\x127\n" +
-	"\tapprovals\x18\a \x03(\v2\x19.calltree.v1.SeatApprovalR\tapprovals\x12\x1a\n" +
-	"\bproposal\x18\b \x01(\fR\bproposal\"\x82\x01\n" +
-	"\fSeatApproval\x12\x1c\n" +
-	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x124\n" +
-	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\x12\x1e\n" +
-	"\vby_node_key\x18\x03 \x01(\bR\tbyNodeKey\"9\n" +
+	"heldTimersB\b\n" +
+	"\x06changeJ\x06\b\xcc\x03\x10\xcd\x03\"9\n" +
 	"\tReopening\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
 	"\x05guess\x18\x02 \x01(\bR\x05guess\"6\n" +
@@ -2380,7 +2068,7 @@ func file_calltree_v1_consortium_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_v1_consortium_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_calltree_v1_consortium_proto_goTypes = []any{
 	(Scheme)(0),                // 0: calltree.v1.Scheme
 	(*Genesis)(nil),            // 1: calltree.v1.Genesis
@@ -2392,25 +2080,21 @@ var file_calltree_v1_consortium_proto_goTypes = []any{
 	(*ContractVersion)(nil),    // 7: calltree.v1.ContractVersion
 	(*Limits)(nil),             // 8: calltree.v1.Limits
 	(*Proposal)(nil),           // 9: calltree.v1.Proposal
-	(*Approvers)(nil),          // 10: calltree.v1.Approvers
-	(*Approver)(nil),           // 11: calltree.v1.Approver
-	(*Enactment)(nil),          // 12: calltree.v1.Enactment
-	(*SeatApproval)(nil),       // 13: calltree.v1.SeatApproval
-	(*Reopening)(nil),          // 14: calltree.v1.Reopening
-	(*Changes)(nil),            // 15: calltree.v1.Changes
-	(*Upgrade)(nil),            // 16: calltree.v1.Upgrade
-	(*Settlement)(nil),         // 17: calltree.v1.Settlement
-	(*SettlementEvidence)(nil), // 18: calltree.v1.SettlementEvidence
-	(*Fence)(nil),              // 19: calltree.v1.Fence
-	(*Rotation)(nil),           // 20: calltree.v1.Rotation
-	(*Activation)(nil),         // 21: calltree.v1.Activation
-	(*RawIds)(nil),             // 22: calltree.v1.RawIds
-	(*Decree)(nil),             // 23: calltree.v1.Decree
-	(*Signature)(nil),          // 24: calltree.v1.Signature
-	(*Countersignature)(nil),   // 25: calltree.v1.Countersignature
-	(*Port)(nil),               // 26: calltree.v1.Port
-	(*PortRepair)(nil),         // 27: calltree.v1.PortRepair
-	(*HeldTimers)(nil),         // 28: calltree.v1.HeldTimers
+	(*Reopening)(nil),          // 10: calltree.v1.Reopening
+	(*Changes)(nil),            // 11: calltree.v1.Changes
+	(*Upgrade)(nil),            // 12: calltree.v1.Upgrade
+	(*Settlement)(nil),         // 13: calltree.v1.Settlement
+	(*SettlementEvidence)(nil), // 14: calltree.v1.SettlementEvidence
+	(*Fence)(nil),              // 15: calltree.v1.Fence
+	(*Rotation)(nil),           // 16: calltree.v1.Rotation
+	(*Activation)(nil),         // 17: calltree.v1.Activation
+	(*RawIds)(nil),             // 18: calltree.v1.RawIds
+	(*Decree)(nil),             // 19: calltree.v1.Decree
+	(*Signature)(nil),          // 20: calltree.v1.Signature
+	(*Countersignature)(nil),   // 21: calltree.v1.Countersignature
+	(*Port)(nil),               // 22: calltree.v1.Port
+	(*PortRepair)(nil),         // 23: calltree.v1.PortRepair
+	(*HeldTimers)(nil),         // 24: calltree.v1.HeldTimers
 }
 var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	4,  // 0: calltree.v1.Genesis.members:type_name -> calltree.v1.Member
@@ -2422,38 +2106,34 @@ var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	3,  // 6: calltree.v1.LedgerGenesis.sites:type_name -> calltree.v1.Placement
 	0,  // 7: calltree.v1.ValidatorSet.scheme:type_name -> calltree.v1.Scheme
 	5,  // 8: calltree.v1.ValidatorSet.validators:type_name -> calltree.v1.Validator
-	20, // 9: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
+	16, // 9: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
 	4,  // 10: calltree.v1.Proposal.member:type_name -> calltree.v1.Member
 	6,  // 11: calltree.v1.Proposal.peer:type_name -> calltree.v1.ValidatorSet
 	8,  // 12: calltree.v1.Proposal.limits:type_name -> calltree.v1.Limits
-	21, // 13: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
-	17, // 14: calltree.v1.Proposal.settlement:type_name -> calltree.v1.Settlement
+	17, // 13: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
+	13, // 14: calltree.v1.Proposal.settlement:type_name -> calltree.v1.Settlement
 	6,  // 15: calltree.v1.Proposal.successors:type_name -> calltree.v1.ValidatorSet
-	19, // 16: calltree.v1.Proposal.fence:type_name -> calltree.v1.Fence
-	16, // 17: calltree.v1.Proposal.upgrade:type_name -> calltree.v1.Upgrade
+	15, // 16: calltree.v1.Proposal.fence:type_name -> calltree.v1.Fence
+	12, // 17: calltree.v1.Proposal.upgrade:type_name -> calltree.v1.Upgrade
 	5,  // 18: calltree.v1.Proposal.observer:type_name -> calltree.v1.Validator
 	3,  // 19: calltree.v1.Proposal.site:type_name -> calltree.v1.Placement
-	15, // 20: calltree.v1.Proposal.changes:type_name -> calltree.v1.Changes
-	14, // 21: calltree.v1.Proposal.reopening:type_name -> calltree.v1.Reopening
-	26, // 22: calltree.v1.Proposal.port:type_name -> calltree.v1.Port
-	27, // 23: calltree.v1.Proposal.port_repair:type_name -> calltree.v1.PortRepair
-	28, // 24: calltree.v1.Proposal.held_timers:type_name -> calltree.v1.HeldTimers
-	10, // 25: calltree.v1.Proposal.approvers:type_name -> calltree.v1.Approvers
-	11, // 26: calltree.v1.Approvers.seats:type_name -> calltree.v1.Approver
-	13, // 27: calltree.v1.Enactment.approvals:type_name -> calltree.v1.SeatApproval
-	24, // 28: calltree.v1.SeatApproval.signature:type_name -> calltree.v1.Signature
-	9,  // 29: calltree.v1.Changes.parts:type_name -> calltree.v1.Proposal
-	18, // 30: calltree.v1.Settlement.evidence:type_name -> calltree.v1.SettlementEvidence
-	5,  // 31: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
-	7,  // 32: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	22, // 33: calltree.v1.Activation.raw_ids:type_name -> calltree.v1.RawIds
-	24, // 34: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	25, // 35: calltree.v1.Signature.second:type_name -> calltree.v1.Countersignature
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	11, // 20: calltree.v1.Proposal.changes:type_name -> calltree.v1.Changes
+	10, // 21: calltree.v1.Proposal.reopening:type_name -> calltree.v1.Reopening
+	22, // 22: calltree.v1.Proposal.port:type_name -> calltree.v1.Port
+	23, // 23: calltree.v1.Proposal.port_repair:type_name -> calltree.v1.PortRepair
+	24, // 24: calltree.v1.Proposal.held_timers:type_name -> calltree.v1.HeldTimers
+	9,  // 25: calltree.v1.Changes.parts:type_name -> calltree.v1.Proposal
+	14, // 26: calltree.v1.Settlement.evidence:type_name -> calltree.v1.SettlementEvidence
+	5,  // 27: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
+	7,  // 28: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
+	18, // 29: calltree.v1.Activation.raw_ids:type_name -> calltree.v1.RawIds
+	20, // 30: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
+	21, // 31: calltree.v1.Signature.second:type_name -> calltree.v1.Countersignature
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_consortium_proto_init() }
@@ -2484,7 +2164,6 @@ func file_calltree_v1_consortium_proto_init() {
 		(*Proposal_Port)(nil),
 		(*Proposal_PortRepair)(nil),
 		(*Proposal_HeldTimers)(nil),
-		(*Proposal_Approvers)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2492,7 +2171,7 @@ func file_calltree_v1_consortium_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_consortium_proto_rawDesc), len(file_calltree_v1_consortium_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

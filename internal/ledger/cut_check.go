@@ -43,8 +43,7 @@ func (l *Ledger) rotationAfter(cut *wire.Header) (none *wire.Rotation, err error
 		return none, nil
 	}
 	seat := int(rotation.Seat)
-	fits := next.Seats() == set.Seats() && certify.CheckSet(l.config.Verifier, next.After(rotation)) == nil &&
-		next.LacksApprover(next.After(rotation)) == nil
+	fits := next.Seats() == set.Seats() && certify.CheckSet(l.config.Verifier, next.After(rotation)) == nil
 	if seat >= set.Seats() { // It adds a seat.
 		if fits {
 			return rotation, nil

@@ -18,8 +18,6 @@ func (l *governance) enact(proposal *wire.Proposal) *wire.Fault {
 	switch change := proposal.Change.(type) {
 	case *wire.Proposal_Successors:
 		return l.changeScheme(change.Successors)
-	case *wire.Proposal_Approvers:
-		return l.changeApprovers(change.Approvers)
 	case *wire.Proposal_Port:
 		defer l.noteRevoked(l.grants())
 		return porting{l.state}.change(change.Port, cmp.Or(l.successors, l.charter.Validators).Scheme)

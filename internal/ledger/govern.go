@@ -31,7 +31,7 @@ import (
 // A change of format or a cut conflicts with everything: see era.go. A handover changes the set of validators without a proposal,
 // so it is told by the epoch. Format 5 tells a cut by the epoch too.
 //
-// The answer to a proposal that is judged is stored and repeated. Every refusal but a conflict holds for good.
+// The answer to a proposal that is judged is stored and repeated. Every refusal but "too early" holds for good.
 
 // govern enacts a decree, or says why not. One without a quorum of approvals gets no first answer, since anyone can strip them
 // from a good one.
@@ -60,10 +60,8 @@ func (l *governance) govern(decree *request.Decree) {
 		answer.Fault = l.fault(contract.Invalid, reason.OtherEra)
 	case decree.Number > l.charter.Enacted && !l.isCutSince(decree.Proposal):
 		answer.Fault = l.fault(contract.Conflict, reason.ProposalEarly, decree.Number, l.charter.Enacted)
-	case changesApprovers(l.charter.Validators, l.successors): // It may rest on a key that has just been replaced.
-		answer.Fault = l.fault(contract.Conflict, reason.ApproversChanged)
 	default:
-		answer.Fault = l.judgeProposal(decree)
+		answer.Fault = l.judgeProposal(decree.Proposal)
 		l.store.Set(key, encode(answer))
 		l.judged = maps.Clone(l.judged) // Views share it.
 		l.judged[decree.Digest] = true
@@ -73,16 +71,15 @@ func (l *governance) govern(decree *request.Decree) {
 }
 
 // judgeProposal counts a proposal, and enacts it if it can.
-func (l *governance) judgeProposal(decree *request.Decree) *wire.Fault {
-	subjects := l.subjectsOf(decree.Proposal)
-	fault := l.checkOpen(decree.Proposal, subjects)
+func (l *governance) judgeProposal(proposal *wire.Proposal) *wire.Fault {
+	subjects := l.subjectsOf(proposal)
+	fault := l.checkOpen(proposal, subjects)
 	if fault == nil {
-		fault = l.enact(decree.Proposal)
+		fault = l.enact(proposal)
 	}
 	l.count(fault == nil)
 	if fault == nil {
 		l.noteChanged(subjects...)
-		l.recordEnactment(decree, subjects)
 	}
 	return fault
 }

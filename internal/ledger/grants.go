@@ -60,11 +60,7 @@ func (l *revocations) grants() (all []grant) {
 		})
 	}
 	if newcomer := c.Rotation.GetNewcomer(); newcomer != nil {
-		name := fmt.Sprintf("the seat promised to %s, of key %x", newcomer.Name, newcomer.NodeKey)
-		if newcomer.HasApprover() {
-			name += fmt.Sprintf(", with the approver %x", newcomer.ApproverKey)
-		}
-		add(name, func() { l.callOffSeatFor(newcomer) })
+		add(fmt.Sprintf("the seat promised to %s, of key %x", newcomer.Name, newcomer.NodeKey), func() { l.callOffSeatFor(newcomer) })
 	} else if c.Rotation != nil {
 		add(fmt.Sprintf("the removal of the seat of key %x", c.Rotation.Leaver), func() { c.Rotation, c.ResizingFrom = nil, 0 })
 	}

@@ -68,7 +68,7 @@ func (l *seating) checkRotation(rotation *wire.Rotation) *wire.Fault {
 	case l.has(rule.RotationsChecked) && l.hasLeft(rotation.Newcomer.NodeKey):
 		return l.fault(contract.Invalid, reason.HasLeft, rotation.Newcomer.Name)
 	}
-	return l.checkApprovers(set.After(rotation))
+	return nil
 }
 
 // hasLeft reports whether a node key has had a seat, and has none now. Its validator may be erasing it at any moment.

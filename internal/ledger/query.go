@@ -114,8 +114,6 @@ func (l *queries) compose(r *pendingRequest) (answer *wire.Answer) {
 		answer = l.listTimers(who, query.List)
 	case query.AsksForBooks() && !who.Reads(query.Head+query.List.GetPrefix()):
 		answer = &wire.Answer{Fault: l.outOfScope(who, l.name+"/"+query.Head+query.List.GetPrefix())}
-	case query.List.GetPrefix() == request.EnactedPrefix && l.has(rule.EnactmentsKept):
-		answer = l.listEnactments(query.Signer, query.List)
 	case query.Head != "":
 		answer = l.readHead(query.Signer, query.Head)
 	case query.Port != nil:

@@ -83,9 +83,6 @@ func (l *cuts) inventory() *wire.Inventory {
 func (l *cuts) namedGrants() (names []string) {
 	for seat, v := range l.charter.Validators.Validators {
 		names = append(names, fmt.Sprintf("seat %d of %s, of key %x", seat, v.Name, v.NodeKey))
-		if v.HasApprover() {
-			names = append(names, fmt.Sprintf("the approver of %s, of key %x", v.Name, v.ApproverKey))
-		}
 	}
 	for _, p := range l.peers {
 		if !p.Expelled && !p.Unnamed {

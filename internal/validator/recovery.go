@@ -84,8 +84,6 @@ type Verdict struct {
 	// Why explains a validator that is Forgetful. Signs says that it signs a cut.
 	Why   string
 	Signs bool
-	// NeedsApprover says that it has checked a cut, and stopped for it, and that its approver is yet to sign.
-	NeedsApprover bool
 	// Aside is set if what its folder held has been moved, to a folder of this name within each part.
 	Aside string
 }

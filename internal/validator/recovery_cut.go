@@ -1,17 +1,14 @@
 package validator
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"slices"
 
-	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
@@ -26,10 +23,6 @@ import (
 type CutRequest struct {
 	// File is drafted if it does not exist, is signed while it lacks signatures, and is entered once it has them all.
 	File string
-	// Approvers sign for the seats that have them. Any other approver signs the file afterwards.
-	Approvers []crypto.Signer
-	// Attached has the approver that each validator's own operator has named, by the validator's name. A cut may give it no other.
-	Attached map[string][]byte
 	// The rest is only for a draft. Seats are the newcomers that take the places of lost validators.
 	Seats map[int]*wire.Validator
 	// Sites are theirs.
@@ -205,29 +198,19 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 
 // signCut signs with each key that has a seat and may, until there are enough.
 func (r *recoverer) signCut() error {
-	keys, err := r.approvalKeys()
-	if err != nil {
-		return err
-	}
 	for _, p := range r.patients {
 		verdict := Verdict{Validator: p.Name, Fate: Awaiting}
 		seat := p.seatIn(r.Draft.Ending)
 		if r.Draft.Missing() > 0 && seat >= 0 && !slices.Contains(r.Draft.Signed, seat) {
-			if err := r.checkOwnApprover(p, seat); err != nil {
-				return err
-			}
 			if !r.DryRun {
 				if err := p.noteSignedCut(r.Draft.Epoch); err != nil {
 					return err
 				}
 			}
-			verdict.NeedsApprover = keys[seat] == nil
-			if !verdict.NeedsApprover {
-				if err := r.Draft.Sign(keys[seat]); err != nil {
-					return err
-				}
-				verdict.Signs, r.unwritten = true, true
+			if err := r.Draft.Sign(p.Keys.Node); err != nil {
+				return err
 			}
+			verdict.Signs, r.unwritten = true, true
 		}
 		r.Verdicts = append(r.Verdicts, verdict)
 	}
@@ -239,41 +222,6 @@ func (r *recoverer) signCut() error {
 		}
 	}
 	return nil
-}
-
-// checkOwnApprover keeps a drafter from giving a signer's seat a key of the drafter's own.
-func (r *recoverer) checkOwnApprover(p *patient, seat int) error {
-	stays := p.seatIn(r.Draft.Next)
-	if stays < 0 {
-		return nil
-	}
-	key := r.Draft.Next.Validators[stays].ApproverKey
-	if !bytes.Equal(key, r.Draft.Ending.Validators[seat].ApproverKey) && !bytes.Equal(key, r.Cut.Attached[p.Name]) {
-		return fmt.Errorf("the cut gives %s the approver %x, which its own public file does not name", p.Name, key)
-	}
-	return nil
-}
-
-// approvalKeys returns the keys at hand that sign for the validators' seats. An approver that the cut does not know shows that
-// the sources lack a handover, so the node key does not sign in its place.
-func (r *recoverer) approvalKeys() (map[int]crypto.Signer, error) {
-	keys, ending := map[int]crypto.Signer{}, r.Draft.Ending
-	for _, p := range r.patients {
-		keys[ending.ApprovingSeat(p.key())] = p.Keys.Node
-	}
-	for _, approver := range r.Cut.Approvers {
-		key, err := identity.PublicKey(approver)
-		if err != nil {
-			return nil, err
-		}
-		seat := ending.ApprovingSeat(key)
-		if seat < 0 && r.Draft.Missing() > 0 {
-			return nil, fmt.Errorf("the key %x approves for no seat in epoch %d, which the cut ends. If it was enrolled later, draft "+
-				"another cut, in a new file, with --receipts of the ledger's last epoch", key, ending.Epoch)
-		}
-		keys[seat] = approver
-	}
-	return keys, nil
 }
 
 // noteEntered makes a folder count as sound, since its validator has cast no vote in the new epoch.

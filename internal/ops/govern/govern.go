@@ -78,7 +78,7 @@ func (m *Motion) Marshal() ([]byte, error) { return proto.Marshal(m.decree) }
 // Digest identifies what is approved, so that operators can compare their copies.
 func (m *Motion) Digest() identity.Digest { return request.ProposalDigest(m.decree.Proposal) }
 
-// Approve adds the approval of an approver, or of a seat's node key.
+// Approve adds the approval of a node key.
 func (m *Motion) Approve(key crypto.Signer) error {
 	approval, err := identity.Sign(key, m.Digest())
 	if err == nil {
@@ -114,7 +114,7 @@ func (m *Motion) approvalBy(key []byte) *wire.Signature {
 
 // Approvers returns the validators of a set that have approved.
 func (m *Motion) Approvers(set *wire.ValidatorSet) []*wire.Validator {
-	silent := func(v *wire.Validator) bool { return m.approvalBy(v.ApprovalKey()) == nil }
+	silent := func(v *wire.Validator) bool { return m.approvalBy(v.NodeKey) == nil }
 	return slices.DeleteFunc(slices.Clone(set.GetValidators()), silent)
 }
 
@@ -122,7 +122,7 @@ func (m *Motion) approvedBy(set *wire.ValidatorSet) bool {
 	return set != nil && len(m.Approvers(set)) >= set.Quorum()
 }
 
-// Strangers counts the approvals of keys that approve for no seat in a set.
+// Strangers counts the approvals of keys that have no seat in a set.
 func (m *Motion) Strangers(set *wire.ValidatorSet) int {
 	return len(m.decree.Approvals) - len(m.Approvers(set))
 }
@@ -160,7 +160,7 @@ func (m *Motion) submit(ctx context.Context, c *client.Client, set *wire.Validat
 func (m *Motion) send(ctx context.Context, c *client.Client, set *wire.ValidatorSet) error {
 	decree := &wire.Decree{Proposal: m.decree.Proposal}
 	for _, approver := range m.Approvers(set) {
-		decree.Approvals = append(decree.Approvals, m.approvalBy(approver.ApprovalKey()))
+		decree.Approvals = append(decree.Approvals, m.approvalBy(approver.NodeKey))
 	}
 	encoded, err := proto.Marshal(decree)
 	if err != nil {
@@ -175,7 +175,7 @@ func (m *Motion) askAfter(ctx context.Context, c *client.Client, set *wire.Valid
 	approvals := len(m.Approvers(set))
 	tooFew := fmt.Errorf("%d of the validators of %s have approved, and it takes %d", approvals, m.Ledger, set.Quorum())
 	sets, _ := c.Trust().Epochs(m.Ledger)
-	sufficed := slices.IndexFunc(sets, func(set *wire.ValidatorSet) bool { return set.Epoch >= m.Epoch && m.approvedBy(set) })
+	sufficed := slices.IndexFunc(sets, m.approvedBy)
 	if sufficed < 0 {
 		return tooFew
 	}

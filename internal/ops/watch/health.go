@@ -56,8 +56,6 @@ type Health struct {
 	Ports       []Port     `json:"ports,omitempty"`
 	// Sites has the names of the validators in each site, if any have named one.
 	Sites map[string][]string `json:"sites,omitempty"`
-	// WithoutApprover names the validators whose node keys govern.
-	WithoutApprover []string `json:"without_approver,omitempty"`
 	// Warnings come from so few validators that the ledger is healthy all the same.
 	Warnings []string `json:"warnings,omitempty"`
 	// Slow names the disks, processors, links and overloads that delay it.
@@ -186,7 +184,7 @@ func (h *Health) addValidators(ctx context.Context, c *client.Client) {
 
 func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthResponse]) {
 	h.Validators, h.Epoch, h.Seats = set, set.GetEpoch(), make([]bool, set.Seats())
-	h.Up, h.WithoutApprover = make([]bool, set.Seats()), set.WithoutApprover()
+	h.Up = make([]bool, set.Seats())
 	var answering []*wire.HealthResponse
 	for seat, reply := range replies {
 		h.reports = append(h.reports, reply.value)

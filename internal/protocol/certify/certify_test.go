@@ -2,7 +2,6 @@ package certify_test
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -281,18 +280,5 @@ func BenchmarkCertificates(b *testing.B) {
 				}
 			})
 		}
-	}
-}
-
-// A founder may run with an address that no newcomer could have.
-func TestAValidatorThatGetsAnApproverIsNoNewcomer(t *testing.T) {
-	consortium := make([]byte, 32)
-	first := certifytest.New("cash", wire.Scheme_SCHEME_ED25519)
-	first.Set.Validators[0].PeerAddress = "mis spelt:1"
-	next := first.Rotate()
-	next.Set.Validators[0].ApproverKey = certifytest.Key("approver").Public().(ed25519.PublicKey)
-	handover := certifytest.NewChain(consortium, first).HandOver(&wire.Header{}, next)
-	if _, err := certify.Follow(certify.NewVerifier(), consortium, first.Set, []*wire.Certificate{handover}); err != nil {
-		t.Error(err)
 	}
 }

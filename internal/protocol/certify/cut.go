@@ -32,7 +32,7 @@ type CutChecker interface {
 // CutDigest is what operators sign. It is not HeaderDigest, so no number of signatures makes a cut an ordinary handover.
 func CutDigest(header []byte) identity.Digest { return identity.Hash("calltree/v1/cut", header) }
 
-// Majority is how many of a set's seats must sign a cut.
+// Majority is how many of a set's node keys must sign a cut.
 func Majority(set *wire.ValidatorSet) int { return set.Seats()/2 + 1 }
 
 // FollowCuts is Follow for one who accepts the cuts among the handovers.
@@ -74,9 +74,6 @@ func CheckCut(c Checker, set *wire.ValidatorSet, header *wire.Header) error {
 	case len(cut.Uncertified) > 0 && !cut.Whole && !rule.FinalBlocksKept.In(header.Format()):
 		return errors.New("the cut admits a loss, and yet keeps blocks that have no certificates")
 	}
-	if v := set.LacksApprover(header.Next); v != nil {
-		return fmt.Errorf("the seats of %s have approvers, and the cut gives %.80q a seat without one", set.Ledger, v.GetName())
-	}
 	if err := checkSet(limits.Format, c, header.Next, set); err != nil {
 		return err
 	}
@@ -95,7 +92,7 @@ func CutSigners(c CutChecker, set *wire.ValidatorSet, cut *wire.Certificate) ([]
 	}
 	claims := make([]identity.Claim, len(seats))
 	for i, seat := range seats {
-		signature := &wire.Signature{PublicKey: set.Validators[seat].ApprovalKey(), Signature: cut.Signature[i*size:][:size]}
+		signature := &wire.Signature{PublicKey: set.Validators[seat].NodeKey, Signature: cut.Signature[i*size:][:size]}
 		claims[i] = identity.Claim{Digest: CutDigest(cut.Header), Signature: signature}
 	}
 	if forged := slices.Index(c.Signatures(claims), false); forged >= 0 {

@@ -1,13 +1,11 @@
 package certify
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
@@ -128,12 +126,12 @@ func checkNewcomers(handover *wire.Header, old *wire.ValidatorSet) error {
 }
 
 // stays reports whether the validator in a seat of the next set had that seat in the old one. When the size changes, it may
-// have had another. It stays even if its approver changes.
+// have had another.
 func stays(validator *wire.Validator, seat int, old, next *wire.ValidatorSet) bool {
 	if old.Seats() != next.Seats() {
 		seat = old.Seat(validator.GetNodeKey())
 	}
-	return seat >= 0 && proto.Equal(validator, old.Validators[seat].WithApprover(validator.GetApproverKey()))
+	return seat >= 0 && proto.Equal(validator, old.Validators[seat])
 }
 
 // CheckSet refuses a set unless it names a ledger and a scheme, and seats 4 to 31 sound and distinct validators.
@@ -178,21 +176,6 @@ func checkSet(format uint32, c Checker, set, sound *wire.ValidatorSet) error {
 				len(other.BlsKey) > 0 && string(validator.BlsKey) == string(other.BlsKey) {
 				return fmt.Errorf("ledger %s: seats %d and %d share a name or a key", set.Ledger, earlier, seat)
 			}
-		}
-	}
-	return CheckApprovers(set)
-}
-
-// CheckApprovers refuses a set in which one key could approve for two seats, or a node key for a seat that has an approver.
-func CheckApprovers(set *wire.ValidatorSet) error {
-	for seat, validator := range set.GetValidators() {
-		key := validator.GetApproverKey()
-		switch {
-		case len(key) == 0:
-		case len(key) != ed25519.PublicKeySize || identity.CheckKey(key) != nil:
-			return fmt.Errorf("the approver of %.80q has no sound Ed25519 key", validator.Name)
-		case set.Seat(key) >= 0 || set.ApprovingSeat(key) != seat:
-			return fmt.Errorf("the approver of %.80q has a node key, or the key of another seat's approver", validator.Name)
 		}
 	}
 	return nil

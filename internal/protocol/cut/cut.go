@@ -148,9 +148,6 @@ func CheckClaim(header *wire.Header) error {
 	return nil
 }
 
-// Fingerprint is what its signers sign. Its name is too short to sign by, since a drafter could make two cuts of one name.
-func (d *Draft) Fingerprint() identity.Digest { return certify.CutDigest(Certificate(d.File).Header) }
-
 // Missing is how many more must sign.
 func (d *Draft) Missing() int { return max(certify.Majority(d.Ending)-len(d.Signed), 0) }
 
@@ -169,7 +166,7 @@ func (d *Draft) CheckSuccessors() error {
 	return nil
 }
 
-// Sign adds a seat's signature to the file, unless it is there already.
+// Sign adds a node key's signature to the file, unless it is there already.
 func (d *Draft) Sign(key crypto.Signer) error {
 	if err := d.CheckSuccessors(); err != nil {
 		return err
@@ -179,10 +176,10 @@ func (d *Draft) Sign(key crypto.Signer) error {
 	if err != nil {
 		return err
 	}
-	seat := d.Ending.ApprovingSeat(signature.PublicKey)
+	seat := d.Ending.Seat(signature.PublicKey)
 	switch {
 	case seat < 0:
-		return fmt.Errorf("this key signs for no seat in epoch %d of %s, which the cut ends", d.Epoch, d.Ledger)
+		return fmt.Errorf("this key has no seat in epoch %d of %s, which the cut ends", d.Epoch, d.Ledger)
 	case slices.Contains(d.Signed, seat):
 		return nil
 	case d.Missing() == 0:
@@ -213,13 +210,9 @@ func (d *Draft) Describe() string {
 			"or older than their retention of ids. Only calls with a new UUIDv7 then run, until `propose reconciled`.")
 	}
 	for seat, v := range d.Next.Validators {
-		former := d.Ending.Seat(v.NodeKey)
-		if former != seat || !proto.Equal(v.WithApprover(nil), d.Ending.Validators[seat].WithApprover(nil)) {
+		if d.Ending.Seat(v.NodeKey) != seat || !proto.Equal(v, d.Ending.Validators[seat]) {
 			lines = append(lines, fmt.Sprintf("Seat %d goes to %s at %s, with node key %x. Clients reach it at %s.",
 				seat, v.Name, v.PeerAddress, v.NodeKey, v.ApiAddress))
-		}
-		if v.HasApprover() && (former < 0 || d.Ending.ApprovingSeat(v.ApproverKey) != former) {
-			lines = append(lines, fmt.Sprintf("Seat %d, of %s, gets a NEW APPROVER, with the key %x.", seat, v.Name, v.ApproverKey))
 		}
 	}
 	if d.Next.Seats() != d.Ending.Seats() {
@@ -244,13 +237,6 @@ func (d *Draft) Describe() string {
 // FitsFormat reports whether a ledger of some format can follow the cuts among some handovers. That goes by its own format, and
 // not the cuts', since its validators may run the release that ended with that format.
 func FitsFormat(format uint32, handovers []*wire.Certificate) bool {
-	namesApprovers := func(handover *wire.Certificate) bool {
-		header, _ := anchor.Decode(handover.GetHeader()) // Whoever follows a malformed one refuses it.
-		return header.GetNext().HasApprovers()
-	}
-	if !rule.Approvers.In(format) && slices.ContainsFunc(handovers, namesApprovers) {
-		return false
-	}
 	return rule.FinalBlocksKept.In(format) || !slices.ContainsFunc(handovers, func(handover *wire.Certificate) bool {
 		terms := Of(&wire.Succession{Handovers: []*wire.Certificate{handover}}).GetCut()
 		return len(terms.GetUncertified()) > 0 && !terms.GetWhole() || len(terms.GetSites()) > 0

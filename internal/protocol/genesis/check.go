@@ -35,8 +35,7 @@ func check(founding *wire.Genesis) error {
 		return errors.New("a consortium needs at least one ledger")
 	}
 	taken := owners{}
-	errs := []error{checkSizes(founding.Ledgers...), checkApprovers(founding.Ledgers...),
-		request.CheckName("consortium name", founding.Name),
+	errs := []error{checkSizes(founding.Ledgers...), request.CheckName("consortium name", founding.Name),
 		taken.checkMembers(founding.Members)}
 	for _, ledger := range founding.Ledgers {
 		if len(ledger.Members) > 0 {
@@ -59,23 +58,10 @@ func checkSizes(ledgers ...*wire.LedgerGenesis) error {
 	return nil
 }
 
-// checkApprovers refuses approvers among ledgers of which one begins in a format that knows none.
-func checkApprovers(ledgers ...*wire.LedgerGenesis) (err error) {
-	old := slices.IndexFunc(ledgers, func(l *wire.LedgerGenesis) bool { return !rule.Approvers.In(l.Format) })
-	for _, ledger := range ledgers {
-		if set := ledger.GetValidators(); old >= 0 && set.HasApprovers() {
-			return fmt.Errorf("ledger %q can have no approvers, since %q begins before format %d",
-				set.Ledger, ledgers[old].GetValidators().GetLedger(), rule.Approvers)
-		}
-		err = errors.Join(err, certify.CheckApprovers(ledger.GetValidators()))
-	}
-	return err
-}
-
 // CheckJoining checks the genesis of a ledger that joins later, but for its proofs of possession.
 func CheckJoining(ledger *wire.LedgerGenesis) error {
 	taken := owners{}
-	return errors.Join(checkSizes(ledger), checkApprovers(ledger), taken.checkMembers(ledger.Members), taken.checkLedger(ledger))
+	return errors.Join(checkSizes(ledger), taken.checkMembers(ledger.Members), taken.checkLedger(ledger))
 }
 
 // CheckNames refuses a joining ledger that gives a founding member's name to another key. The other ledgers would

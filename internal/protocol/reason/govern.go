@@ -40,13 +40,3 @@ var (
 	PeersNeedSeven = define("peers_need_seven", "a ledger must have seven validators until %s has switched to format 5")
 	ResizeWaits    = define("resize_waits", "the ledger is waiting to change to %s seats, which must end or be called off first")
 )
-
-// Why approvers were not changed, or a seat was not given to a newcomer.
-var (
-	NotSeated          = define("not_seated", "%s has no seat, or is named twice")
-	BadApprover        = define("bad_approver", "an approver needs an Ed25519 key that is no other seat's, and no node key")
-	NeedsApprover      = define("needs_approver", "this ledger's seats have approvers, so %s needs one too")
-	PeersLackApprovers = define("peers_lack_approvers", "a ledger can have no approver until %s has switched to format 7")
-	SeatIsChanging     = define("seat_is_changing", "seat %s is changing hands, which must end or be called off first")
-	ApproversChanged   = define("approvers_changed", "the approvers have changed in this very block, so enact it again")
-)

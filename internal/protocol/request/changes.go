@@ -43,7 +43,7 @@ func PortSubject(name string) string { return subject("port", name) }
 // Subject names what one change changes. It is empty for cuts, whose subjects are the ledgers that they name.
 func Subject(part *wire.Proposal) string {
 	switch change := part.Change.(type) {
-	case *wire.Proposal_Rotation, *wire.Proposal_Successors, *wire.Proposal_Approvers:
+	case *wire.Proposal_Rotation, *wire.Proposal_Successors:
 		return ValidatorsSubject
 	case *wire.Proposal_Member:
 		return MemberSubject(change.Member.GetName())
@@ -117,8 +117,6 @@ func checkChanges(proposal *wire.Proposal) error {
 		switch size := len(part.GetActivation().GetSource()); {
 		case size > limits.SourceBytes:
 			return fmt.Errorf("the contract's source has %d bytes, and the limit is %d", size, limits.SourceBytes)
-		case joined && part.GetApprovers() != nil:
-			return errors.New("a change of approvers needs a proposal to itself")
 		case joined && !Joinable(part) && !reopens(proposal):
 			return errors.New("a settlement, a fence, a cut, a reopening, or a change of scheme, format, port or timers " +
 				"needs a proposal to itself")

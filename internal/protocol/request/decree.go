@@ -10,9 +10,6 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// EnactedPrefix is that of the records of enacted proposals. A listing with it asks for those.
-const EnactedPrefix = "#enacted/"
-
 // Decree is a well-formed proposal with approvals from distinct keys. The ledger judges whether they are enough.
 type Decree struct {
 	*wire.Proposal
@@ -56,7 +53,7 @@ func ParseDecree(consortium, raw []byte) (*Decree, error) {
 // Approvals counts the seats of a set that claim to approve the decree.
 func (d *Decree) Approvals(set *wire.ValidatorSet) (seats int) {
 	for _, claim := range d.Claims {
-		if set.ApprovingSeat(claim.Signature.GetPublicKey()) >= 0 {
+		if set.Seat(claim.Signature.GetPublicKey()) >= 0 {
 			seats++
 		}
 	}
@@ -88,12 +85,12 @@ func OpenProposal(consortium, encoded []byte) (*wire.Proposal, error) {
 	return proposal, nil
 }
 
-// ProposalDigest is what a seat signs to approve an encoded Proposal.
+// ProposalDigest is what a validator signs to approve an encoded Proposal.
 func ProposalDigest(encoded []byte) identity.Digest {
 	return identity.Hash("calltree/v1/proposal", encoded)
 }
 
-// SignDecree returns an encoded Decree, approved by the given keys.
+// SignDecree returns an encoded Decree, approved by the given node keys.
 func SignDecree(proposal *wire.Proposal, keys ...crypto.Signer) ([]byte, error) {
 	encoded, err := proposal.MarshalVT()
 	if err != nil {

@@ -7,9 +7,3 @@ const (
 	FoundersVouched  Rule = 6 // before its first proposal, a new ledger trusts a founder only on all the other founders' word
 	UnheardIsNotOld  Rule = 6 // a new ledger does not take a founder that it has yet to hear for one of an old format
 )
-
-// The rules of format 7 for proposals.
-const (
-	Approvers      Rule = 7 // a seat may have an approver, whose key governs in place of its node key
-	EnactmentsKept Rule = 7 // a ledger keeps a record of each proposal that it enacts, with the approvals
-)

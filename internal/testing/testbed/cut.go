@@ -67,7 +67,7 @@ func (l *Ledger) cutWith(from Checkpoint, terms ledger.CutTerms, amend func(*wir
 	cut.Certificate(file).Header = Encode(header)
 	draft, err := cut.Open(l.Config.Verifier, Consortium, l.Config.Ledger.Validators, file)
 	for seat := 0; err == nil && draft.Missing() > 0; seat++ {
-		err = draft.Sign(Key(draft.Ending.Validators[seat].ApprovalKey()))
+		err = draft.Sign(Key(draft.Ending.Validators[seat].NodeKey))
 	}
 	if err == nil {
 		_, err = l.EnterCut(file)

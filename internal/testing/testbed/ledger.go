@@ -180,7 +180,7 @@ func (l *Ledger) Decree(proposal *wire.Proposal) []byte {
 	var keys []crypto.Signer
 	set := l.View().Validators
 	for _, validator := range set.Validators[:set.Quorum()] {
-		keys = append(keys, Key(validator.ApprovalKey()))
+		keys = append(keys, Key(validator.NodeKey))
 	}
 	return must(request.SignDecree(proposal, keys...))
 }

@@ -21,10 +21,6 @@ export class Committee {
     if (keys.size !== set.validators.length || keys.size < fewestSeats || keys.size > mostSeats) {
       throw new ProofError(`ledger ${quote(set.ledger)} must have ${fewestSeats} to ${mostSeats} different validators`);
     }
-    const approvers = set.validators.flatMap(({ approverKey }) => (approverKey.length > 0 ? hex(approverKey) : []));
-    if (new Set([...keys, ...approvers]).size !== keys.size + approvers.length) {
-      throw new ProofError(`an approver of ledger ${quote(set.ledger)} has a node key, or the key of another`);
-    }
     if (set.scheme !== Scheme.BLS && set.scheme !== Scheme.ED25519) {
       throw new ProofError(`ledger ${quote(set.ledger)} names no known certificate scheme`);
     }
@@ -50,11 +46,11 @@ export class Committee {
     return signers && this.set.scheme === Scheme.BLS && verifiesBls(signers, signed) ? signers : undefined;
   }
 
-  /** Refuses a cut unless a majority has signed it. They use their approval keys, under either scheme. */
+  /** Refuses a cut unless a majority has signed it. They use their node keys, under either scheme. */
   checkCut({ header, signers: seats, signature }: Certificate): void {
     const signers = this.seated(seats) ?? [];
     const majority = (this.set.validators.length >> 1) + 1;
-    if (signers.length < majority || !verifiesShares(signers.map(approvalKey), digest("cut", header), signature)) {
+    if (signers.length < majority || !verifiesShares(signers, digest("cut", header), signature)) {
       throw new ProofError(`the cut is not signed by ${majority} validators of ${this.set.ledger} in epoch ${this.set.epoch}`);
     }
   }
@@ -73,21 +69,16 @@ export class Committee {
     const message = digest("header", header);
     return this.set.scheme === Scheme.BLS
       ? verifiesBls(signers, [{ message, signature }])
-      : verifiesShares(signers.map(nodeKeyOf), message, signature);
+      : verifiesShares(signers, message, signature);
   }
 }
 
-const nodeKeyOf = ({ nodeKey }: Validator): Uint8Array => nodeKey;
-
-/** Returns the one key that signs cuts for a seat: its approver's, or else its node key. */
-export const approvalKey = ({ approverKey, nodeKey }: Validator): Uint8Array => (approverKey.length > 0 ? approverKey : nodeKey);
-
-/** Checks the signatures of some keys, which lie end to end. */
-function verifiesShares(signers: Uint8Array[], message: Uint8Array, signature: Uint8Array): boolean {
+/** Checks the signatures of node keys, which lie end to end. */
+function verifiesShares(signers: Validator[], message: Uint8Array, signature: Uint8Array): boolean {
   const share = (n: number) => signature.subarray(n * signatureBytes, (n + 1) * signatureBytes);
   return (
     signature.length === signers.length * signatureBytes &&
-    signers.every((publicKey, n) => verifies({ publicKey, signature: share(n) }, message))
+    signers.every((signer, n) => verifies({ publicKey: signer.nodeKey, signature: share(n) }, message))
   );
 }
 

@@ -1,5 +1,5 @@
 import type { Certified } from "./anchor.js";
-import { approvalKey, Committee } from "./committee.js";
+import { Committee } from "./committee.js";
 import { BeyondCutError, cutOf, followsRival, isMalformedCut, isBeyond, supersede } from "./cut.js";
 import { ProofError } from "./errors.js";
 import { same } from "./format.js";
@@ -120,22 +120,8 @@ export class Lineage {
     const cut = this.ended.find(({ header }) => (header.cut?.number ?? 0) > known.cuts);
     if (!last || !cut || this.has(last)) return true;
     const signers = cut.committee.seated(cut.certificate.signers) ?? [];
-    const seated = signers.filter((signer) => current.validators.some((own) => same(approvalKey(own), approvalKey(signer))));
+    const seated = signers.filter((signer) => current.validators.some(({ nodeKey }) => same(nodeKey, signer.nodeKey)));
     return seated.length >= sizeOf(current).witnesses;
-  }
-
-  /**
-   * Reports whether this lineage leaves the known one by a cut that some key has signed whose seat is known to have another
-   * approver now. Validators keep their node keys when they get approvers, so those could otherwise cut the epoch before.
-   */
-  leavesByReplacedKey(known: Lineage): boolean {
-    const fork = this.ended.find((end) => !known.has(end));
-    if (!fork?.header.cut || fork.header.epoch >= known.present.set.epoch) return false;
-    return (fork.committee.seated(fork.certificate.signers) ?? []).some((signer) =>
-      known.present.set.validators.some(
-        (own) => same(own.nodeKey, signer.nodeKey) && !same(approvalKey(own), approvalKey(signer)),
-      ),
-    );
   }
 
   #age(epoch: bigint): number {

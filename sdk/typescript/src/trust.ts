@@ -166,9 +166,6 @@ export class Trust {
     const known = this.#lineage(ledger);
     const line = this.#branch(known, succession.handovers);
     checkRival(line, known);
-    if (line.cuts > known.cuts && line.leavesByReplacedKey(known)) {
-      throw new ProofError("the cut goes back on a change of approvers, and is signed by a key that has had no say since");
-    }
     for (const id of rejected) this.#barred.add(id);
     if (line.cuts <= known.cuts) return;
     const left = this.cuts(ledger).flatMap((own) => (line.has(own) ? [] : own.certificate));

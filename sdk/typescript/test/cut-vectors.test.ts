@@ -36,22 +36,3 @@ for (const { name, checkpoint, cut, receipts } of vectors) {
     for (const { receipt, after } of receipts) assert.equal(verdictOf(trust, receipt), after);
   });
 }
-
-test("only approvers cut a ledger that is known to have them", () => {
-  const { checkpoint, cuts } = JSON.parse(readFileSync(inRepository("receipt/testdata/approvers.json"), "utf8")) as {
-    checkpoint: JsonValue;
-    cuts: { cut: JsonValue; taken: boolean }[];
-  };
-  for (const { cut, taken } of cuts) {
-    const trust = Trust.fromCheckpoint(JSON.stringify(checkpoint));
-    try {
-      trust.follow("cash", fromJson(SuccessionSchema, cut).handovers);
-      assert.ok(!taken);
-    } catch (error) {
-      assert.ok(error instanceof ProofError);
-      assert.equal(error instanceof UnacceptedError, taken);
-    }
-    if (taken) trust.accept(JSON.stringify(cut));
-    else assert.throws(() => trust.accept(JSON.stringify(cut)), ProofError);
-  }
-});

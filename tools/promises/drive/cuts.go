@@ -68,11 +68,7 @@ func (r *run) resume(ctx context.Context, lost []string) error {
 	var files []string
 	for _, ledger := range lost {
 		file := filepath.Join(folder, ledger+".cut")
-		recovery := append(r.recovery(ledger), "--cut", file)
-		for _, approver := range r.approvers(ledger) {
-			recovery = append(recovery, "--approver", approver)
-		}
-		if err := r.command(ctx, recovery...); err != nil {
+		if err := r.command(ctx, append(r.recovery(ledger), "--cut", file)...); err != nil {
 			return err
 		}
 		if err := r.accept(file); err != nil {
@@ -89,12 +85,11 @@ func (r *run) resume(ctx context.Context, lost []string) error {
 	if err := r.commands(ctx, steps); err != nil {
 		return err
 	}
+	steps = nil
 	for _, proposal := range must(filepath.Glob(filepath.Join(proposals, "*.proposal"))) {
-		if err := r.approve(ctx, proposal); err != nil {
-			return err
-		}
+		steps = append(steps, []string{"devnet", "approve", proposal})
 	}
-	return r.command(ctx, "enact", proposals)
+	return r.commands(ctx, append(steps, []string{"enact", proposals}))
 }
 
 // reopen has the operators of some ledgers confirm all that those allow after their cuts.
@@ -122,13 +117,9 @@ func (s Setting) enact(ctx context.Context, proposal ...string) error {
 		return err
 	}
 	file := filepath.Join(folder, "only.proposal")
-	if err := s.command(ctx, slices.Concat([]string{"propose"}, proposal, []string{"--out", file})...); err != nil {
-		return err
-	}
-	if err := s.approve(ctx, file); err != nil {
-		return err
-	}
-	return s.command(ctx, "enact", file)
+	return s.commands(ctx, [][]string{
+		slices.Concat([]string{"propose"}, proposal, []string{"--out", file}), {"devnet", "approve", file}, {"enact", file},
+	})
 }
 
 func (s Setting) commands(ctx context.Context, steps [][]string) error {

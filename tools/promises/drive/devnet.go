@@ -58,8 +58,6 @@ func (d Devnet) longestTrouble() time.Duration {
 		return time.Duration(len(lyingKinds)) * lyingRound
 	case Sizes, Switch, Losses, Cuts, Sites, DistantLiars, Floods, Ailments, Surges, Together, Trading:
 		return 4 * time.Minute
-	case Changes:
-		return 3 * time.Minute
 	default:
 		return 2 * time.Minute
 	}
@@ -116,9 +114,6 @@ func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 		}
 		if d.Engine == "simplex" && d.Trouble == Crashes {
 			beats = append(a.homecoming(), beats...)
-		}
-		if d.Trouble == Cuts && s.Approvers {
-			beats = append([]beat{{commands: each("enrol %s", ledgers...), rest: soon, then: (*run).refresh}}, beats...)
 		}
 		return r.inflict(ctx, beats)
 	})

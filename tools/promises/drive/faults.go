@@ -212,8 +212,6 @@ func (r *run) apply(ctx context.Context, words []string) error {
 		return r.mixThreads(words[1])
 	case "step-down":
 		return r.command(ctx, "leader", "step-down", r.folders(words[1])[must(strconv.Atoi(words[2]))], "--for", "8s")
-	case "enrol":
-		return r.enrolAll(ctx, words[1])
 	case "rebuild":
 		return r.rebuild(ctx, words[1])
 	default:

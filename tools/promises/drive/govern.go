@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -26,15 +27,11 @@ type governor struct {
 	ledger string
 	own    *author
 	err    error
-	// enacted says of each proposal that has been sent whether it ever passed.
-	enacted map[identity.Digest]bool
 }
 
 func (r *run) govern(ctx context.Context, ledger string) error {
-	g := &governor{run: r, ledger: ledger, own: newAuthor(r.Seed, "g"), enacted: map[identity.Digest]bool{}}
-	for _, change := range []func(context.Context){
-		g.membership, g.keysAcrossLedgers, g.expulsion, g.upgrade, g.retention, g.approversAlone, g.audit,
-	} {
+	g := &governor{run: r, ledger: ledger, own: newAuthor(r.Seed, "g")}
+	for _, change := range []func(context.Context){g.membership, g.keysAcrossLedgers, g.expulsion, g.upgrade, g.retention} {
 		change(ctx)
 	}
 	return g.err
@@ -48,23 +45,17 @@ func (g *governor) do(ctx context.Context, args ...string) {
 
 // propose returns a change with all seven approvals.
 func (g *governor) propose(ctx context.Context, kind string, args ...string) *wire.Decree {
-	file := filepath.Join(g.Network, g.own.label()+".proposal")
+	file, decree := filepath.Join(g.Network, g.own.label()+".proposal"), &wire.Decree{}
 	g.do(ctx, slices.Concat([]string{"propose", kind, g.ledger, "--out", file}, args)...)
-	if g.err == nil {
-		g.err = g.approve(ctx, file)
-	}
-	decree, err := readDecree(file)
-	g.err = errors.Join(g.err, err)
+	g.do(ctx, "devnet", "approve", file)
+	encoded, err := os.ReadFile(file)
+	g.err = errors.Join(g.err, err, proto.Unmarshal(encoded, decree))
 	return decree
 }
 
 func (g *governor) enact(ctx context.Context, what string, decree *wire.Decree, want ...string) {
 	began := time.Now()
-	err := g.spare.Enact(ctx, must(proto.Marshal(decree)))
-	g.expect(record.Governed, what, answer(err), want...)
-	if g.enacted != nil {
-		g.enacted[digestOf(decree)] = g.enacted[digestOf(decree)] || err == nil
-	}
+	g.expect(record.Governed, what, answer(g.spare.Enact(ctx, must(proto.Marshal(decree)))), want...)
 	g.record.Faults = append(g.record.Faults, record.Fault{Command: "enact " + what, Began: began, Done: time.Now()})
 }
 
@@ -114,7 +105,7 @@ func (g *governor) membership(ctx context.Context) {
 		return
 	}
 	four := admission.Approvals[:4:4]
-	foreign := must(identity.Sign(g.signers[auditor].Key, digestOf(admission)))
+	foreign := must(identity.Sign(g.signers[auditor].Key, identity.Hash("calltree/v1/proposal", admission.Proposal)))
 	for what, approvals := range map[string][]*wire.Signature{
 		"four approvals": four, "one approval twice": append(four, four[0]), "a member's approval": append(four, foreign),
 		"another proposal's approvals": rival.Approvals,

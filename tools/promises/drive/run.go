@@ -32,8 +32,6 @@ type Setting struct {
 	Rate int
 	// Cuts says that the command of During makes cuts, and prints "cut FILE" for each. They must keep all that was confirmed.
 	Cuts bool
-	// Approvers says that the trouble Cuts begins by giving every seat an offline approver.
-	Approvers bool
 	// Deals is how many of Harbourline's deals a second the trouble Trading adds.
 	Deals int
 	// stock is how many cargoes are set aside for the usual load.

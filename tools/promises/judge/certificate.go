@@ -125,7 +125,7 @@ func (v *verifier) certified(set *wire.ValidatorSet, certificate *wire.Certifica
 		return nil, fmt.Errorf("the header is not of %s in epoch %d", set.Ledger, set.Epoch)
 	}
 	seats, digest := len(set.Validators), hash("calltree/v1/header", certificate.Header)
-	needed, scheme, isCut := seats-faulty(seats), set.Scheme, false
+	needed, scheme := seats-faulty(seats), set.Scheme
 	for _, cut := range v.cuts {
 		const keptDespiteLossFrom = 6
 		keeps := cut.Cut.Whole || cut.Format() >= keptDespiteLossFrom
@@ -133,8 +133,7 @@ func (v *verifier) certified(set *wire.ValidatorSet, certificate *wire.Certifica
 			return &header, nil
 		}
 		if proto.Equal(cut, &header) {
-			needed, scheme, isCut = seats/2+1, wire.Scheme_SCHEME_ED25519, true
-			digest = hash("calltree/v1/cut", certificate.Header)
+			needed, scheme, digest = seats/2+1, wire.Scheme_SCHEME_ED25519, hash("calltree/v1/cut", certificate.Header)
 		}
 	}
 	if bits.OnesCount32(certificate.Signers) < needed || certificate.Signers>>seats != 0 || seats < 4 || seats > 31 {
@@ -144,9 +143,6 @@ func (v *verifier) certified(set *wire.ValidatorSet, certificate *wire.Certifica
 	claim := [][]byte{digest, certificate.Signature}
 	for seat, validator := range set.Validators {
 		if certificate.Signers>>seat&1 == 1 {
-			if isCut && len(validator.ApproverKey) > 0 {
-				validator = &wire.Validator{Name: validator.Name, NodeKey: validator.ApproverKey}
-			}
 			signers = append(signers, validator)
 			claim = append(claim, validator.NodeKey, validator.BlsKey)
 		}

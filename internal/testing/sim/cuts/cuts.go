@@ -346,10 +346,8 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 		propose(expulsion(other.name))
 	case w.stormy() && view.Rotation == nil && !w.Rivals && w.chance(2):
 		w.tally["rotations"]++
-		newcomer := w.newcomer(fmt.Sprintf("newcomer-%d", w.tally["rotations"]))
+		newcomer := testbed.Validator(fmt.Sprintf("newcomer-%d", w.tally["rotations"]))
 		propose(&wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: w.Uint32N(4), Newcomer: newcomer}}})
-	case w.Approvers && w.stormy() && w.chance(8):
-		propose(w.drawApprover(view.Validators))
 	}
 }
 
@@ -404,20 +402,13 @@ func (w *world) cut(n *node, lost int) {
 	next := slices.Clone(n.View().Validators.Validators)
 	for seat := len(next)/2 + 1; seat < len(next) && w.chance(70); seat++ {
 		w.tally["seats that a cut gave away"]++
-		next[seat] = w.newcomer(fmt.Sprintf("successor-%d", w.tally["seats that a cut gave away"]))
+		next[seat] = testbed.Validator(fmt.Sprintf("successor-%d", w.tally["seats that a cut gave away"]))
 	}
-	before, governing := len(n.handovers), n.View().Validators
+	before := len(n.handovers)
 	n.history, n.lossy = n.history[:kept:kept], n.lossy || kept < len(n.history) || n.zombie != nil || n.rivals != nil
 	must(0, n.Restart(n.history[kept-1].after))
 	if len(n.View().Handovers) < before {
 		w.tally["cuts that lost a handover or a cut"]++
-	}
-	lostApprover := slices.ContainsFunc(governing.Validators, func(v *wire.Validator) bool {
-		restored := n.View().Validators
-		return restored.Seat(v.NodeKey) >= 0 && restored.ApprovingSeat(v.ApprovalKey()) < 0
-	})
-	if lostApprover {
-		w.tally["cuts that lost a change of approvers"]++
 	}
 	terms := ledger.CutTerms{Next: next, Handovers: n.handovers, Supersedes: n.rivals}
 	if w.Rivals {

@@ -41,7 +41,6 @@ func TestEveryDealIsWholeOrNamedAsSplitAmongHazards(t *testing.T) {
 		"rivals":      {Hazards{Rivals: true}, []string{"superseded rivals"}},
 		"settlements": {Hazards{Settlements: true}, []string{"fences", "guesses", "settled commits"}},
 		"governance":  {Hazards{Governance: true, Thief: true}, append(governed, "replayed calls")},
-		"approvers":   {Hazards{Approvers: true}, []string{"cuts that lost a change of approvers"}},
 		"faulty peer": {Hazards{Faulty: true}, []string{"false claims", "settlements with no expulsion"}},
 		"together":    {everyHazard, nil},
 	} {

@@ -47,7 +47,7 @@ var passedOver = []protoreflect.Name{
 }
 
 // harmless are the fields of a grant that allow nothing. An observer signs no header, and is known by its node key.
-var harmless = []protoreflect.Name{"bls_key", "bls_possession", "peer_address", "api_address", "approver_key"}
+var harmless = []protoreflect.Name{"bls_key", "bls_possession", "peer_address", "api_address"}
 
 func facts(state *wire.Inspection) []string {
 	all := append(factsOfLimits(state.Limits.ProtoReflect()), factsOfPorts(state.Ports)...)

@@ -22,8 +22,6 @@ type Hazards struct {
 	Settlements bool
 	// Governance has operators enact proposals of every other kind, in blocks that may then be lost.
 	Governance bool
-	// Approvers has seats get approvers, and replace them, in blocks that may then be lost.
-	Approvers bool
 	// Faulty adds a ledger that makes up commits, with the help of one liar on each of the others.
 	Faulty bool
 	// Thief keeps every signed call, and sends it again after each later cut of its root.

@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/consortium.proto.
  */
 export const file_calltree_v1_consortium: GenFile = /*@__PURE__*/
-  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIpUCCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEg4KBmZvcm1hdBgQIAEoDRIlCgVzaXRlcxgRIAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudCIsCglQbGFjZW1lbnQSEQoJdmFsaWRhdG9yGAEgASgJEgwKBHNpdGUYAiABKAkiTAoGTWVtYmVyEgwKBG5hbWUYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIPCgdhdWRpdG9yGAMgASgIEg8KB29sZF9rZXkYBCABKAwilgEKCVZhbGlkYXRvchIMCgRuYW1lGAEgASgJEhAKCG5vZGVfa2V5GAIgASgMEg8KB2Jsc19rZXkYAyABKAwSFgoOYmxzX3Bvc3Nlc3Npb24YBCABKAwSFAoMcGVlcl9hZGRyZXNzGAUgASgJEhMKC2FwaV9hZGRyZXNzGAYgASgJEhUKDGFwcHJvdmVyX2tleRjMAyABKAwifgoMVmFsaWRhdG9yU2V0Eg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIjCgZzY2hlbWUYAyABKA4yEy5jYWxsdHJlZS52MS5TY2hlbWUSKgoKdmFsaWRhdG9ycxgEIAMoCzIWLmNhbGx0cmVlLnYxLlZhbGlkYXRvciIwCg9Db250cmFjdFZlcnNpb24SDAoEbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgNIqoBCgZMaW1pdHMSFwoPaWRfcmV0ZW50aW9uX21zGAEgASgDEg0KBXRyZWVzGAIgASgNEhYKDmxvY2tzX3Blcl9yb290GAMgASgNEhYKDmhvbGRzX3Blcl9yb290GAQgASgNEhsKE3N0cmVhbV93aW5kb3dfYnl0ZXMYBSABKA0SEwoLYmxvY2tfc3RlcHMYBiABKA0SFgoOYnl0ZXNfcGVyX3Jvb3QYByABKA0isAcKCFByb3Bvc2FsEg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIOCgZsZWRnZXIYAyABKAkSDgoGbnVtYmVyGAQgASgEEhIKCmV4cGlyZXNfbXMYECABKAMSDQoFZXBvY2gYESABKAQSCwoDZXJhGEIgASgMEikKCHJvdGF0aW9uGAUgASgLMhUuY2FsbHRyZWUudjEuUm90YXRpb25IABIlCgZtZW1iZXIYBiABKAsyEy5jYWxsdHJlZS52MS5NZW1iZXJIABIpCgRwZWVyGAcgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0SAASJQoGbGltaXRzGAggASgLMhMuY2FsbHRyZWUudjEuTGltaXRzSAASLQoKYWN0aXZhdGlvbhgJIAEoCzIXLmNhbGx0cmVlLnYxLkFjdGl2YXRpb25IABITCglleHB1bHNpb24YCiABKAlIABItCgpzZXR0bGVtZW50GAsgASgLMhcuY2FsbHRyZWUudjEuU2V0dGxlbWVudEgAEi8KCnN1Y2Nlc3NvcnMYDCABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXRIABIjCgVmZW5jZRgNIAEoCzISLmNhbGx0cmVlLnYxLkZlbmNlSAASDQoDY3V0GDIgASgMSAASFAoKcmVjb25jaWxlZBgzIAEoCUgAEicKB3VwZ3JhZGUYHiABKAsyFC5jYWxsdHJlZS52MS5VcGdyYWRlSAASKgoIb2JzZXJ2ZXIYFCABKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3JIABImCgRzaXRlGBIgASgLMhYuY2FsbHRyZWUudjEuUGxhY2VtZW50SAASJwoHY2hhbmdlcxgTIAEoCzIULmNhbGx0cmVlLnYxLkNoYW5nZXNIABIrCglyZW9wZW5pbmcYbiABKAsyFi5jYWxsdHJlZS52MS5SZW9wZW5pbmdIABIPCgV0cnVzdBhvIAEoCUgAEiEKBHBvcnQYPCABKAsyES5jYWxsdHJlZS52MS5Qb3J0SAASLgoLcG9ydF9yZXBhaXIYPSABKAsyFy5jYWxsdHJlZS52MS5Qb3J0UmVwYWlySAASLgoLaGVsZF90aW1lcnMYRiABKAsyFy5jYWxsdHJlZS52MS5IZWxkVGltZXJzSAASLAoJYXBwcm92ZXJzGMwDIAEoCzIWLmNhbGx0cmVlLnYxLkFwcHJvdmVyc0gAQggKBmNoYW5nZSIxCglBcHByb3ZlcnMSJAoFc2VhdHMYASADKAsyFS5jYWxsdHJlZS52MS5BcHByb3ZlciIqCghBcHByb3ZlchIRCgl2YWxpZGF0b3IYASABKAkSCwoDa2V5GAIgASgMIq0BCglFbmFjdG1lbnQSDgoGbnVtYmVyGAEgASgEEg0KBWVwb2NoGAIgASgEEg4KBmhlaWdodBgDIAEoBBIPCgd0aW1lX21zGAQgASgDEg4KBmRpZ2VzdBgFIAEoDBIQCghzdWJqZWN0cxgGIAMoCRIsCglhcHByb3ZhbHMYByADKAsyGS5jYWxsdHJlZS52MS5TZWF0QXBwcm92YWwSEAoIcHJvcG9zYWwYCCABKAwiYQoMU2VhdEFwcHJvdmFsEhEKCXZhbGlkYXRvchgBIAEoCRIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUSEwoLYnlfbm9kZV9rZXkYAyABKAgiKgoJUmVvcGVuaW5nEg4KBmRpZ2VzdBgBIAEoDBINCgVndWVzcxgCIAEoCCIvCgdDaGFuZ2VzEiQKBXBhcnRzGAEgAygLMhUuY2FsbHRyZWUudjEuUHJvcG9zYWwiKgoHVXBncmFkZRIOCgZmb3JtYXQYASABKA0SDwoHd2l0aG91dBgCIAMoCSLBAQoKU2V0dGxlbWVudBIMCgRyb290GAEgASgJEg4KBnNlcmlhbBgCIAEoBhIOCgZjb21taXQYAyABKAgSDQoFcHJvb2YYBCABKAwSDQoFZ3Vlc3MYBSABKAgSDgoGZmVuY2VkGAYgASgIEg8KB3dpdGhvdXQYByADKAkSEwoLY2VydGlmaWNhdGUYCCABKAwSMQoIZXZpZGVuY2UYCSABKAsyHy5jYWxsdHJlZS52MS5TZXR0bGVtZW50RXZpZGVuY2UiWwoSU2V0dGxlbWVudEV2aWRlbmNlEhIKCnN0YXRlbWVudHMYASADKAwSDwoHcmVjZWlwdBgCIAEoDBIPCgdjaGVja2VkGAMgASgIEg8KB3ZvdWNoZXIYBCABKAwiJQoFRmVuY2USDAoEcm9vdBgBIAEoCRIOCgZzZXJpYWwYAiABKAYiYQoIUm90YXRpb24SDAoEc2VhdBgBIAEoDRIoCghuZXdjb21lchgCIAEoCzIWLmNhbGx0cmVlLnYxLlZhbGlkYXRvchINCgVzZWF0cxgQIAEoDRIOCgZsZWF2ZXIYESABKAwiggEKCkFjdGl2YXRpb24SLgoIY29udHJhY3QYASABKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SDgoGaGVpZ2h0GAIgASgEEg4KBnNvdXJjZRgDIAEoCRIkCgdyYXdfaWRzGBAgASgLMhMuY2FsbHRyZWUudjEuUmF3SWRzIhoKBlJhd0lkcxIQCghwcmVmaXhlcxgBIAMoCSJFCgZEZWNyZWUSEAoIcHJvcG9zYWwYASABKAwSKQoJYXBwcm92YWxzGAIgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlImEKCVNpZ25hdHVyZRISCgpwdWJsaWNfa2V5GAEgASgMEhEKCXNpZ25hdHVyZRgCIAEoDBItCgZzZWNvbmQYECABKAsyHS5jYWxsdHJlZS52MS5Db3VudGVyc2lnbmF0dXJlIjkKEENvdW50ZXJzaWduYXR1cmUSEgoKcHVibGljX2tleRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwqRAoGU2NoZW1lEhYKElNDSEVNRV9VTlNQRUNJRklFRBAAEg4KClNDSEVNRV9CTFMQARISCg5TQ0hFTUVfRUQyNTUxORACQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_port, file_calltree_v1_timer]);
+  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIpUCCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEg4KBmZvcm1hdBgQIAEoDRIlCgVzaXRlcxgRIAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudCIsCglQbGFjZW1lbnQSEQoJdmFsaWRhdG9yGAEgASgJEgwKBHNpdGUYAiABKAkiTAoGTWVtYmVyEgwKBG5hbWUYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIPCgdhdWRpdG9yGAMgASgIEg8KB29sZF9rZXkYBCABKAwihwEKCVZhbGlkYXRvchIMCgRuYW1lGAEgASgJEhAKCG5vZGVfa2V5GAIgASgMEg8KB2Jsc19rZXkYAyABKAwSFgoOYmxzX3Bvc3Nlc3Npb24YBCABKAwSFAoMcGVlcl9hZGRyZXNzGAUgASgJEhMKC2FwaV9hZGRyZXNzGAYgASgJSgYIzAMQzQMifgoMVmFsaWRhdG9yU2V0Eg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIjCgZzY2hlbWUYAyABKA4yEy5jYWxsdHJlZS52MS5TY2hlbWUSKgoKdmFsaWRhdG9ycxgEIAMoCzIWLmNhbGx0cmVlLnYxLlZhbGlkYXRvciIwCg9Db250cmFjdFZlcnNpb24SDAoEbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgNIqoBCgZMaW1pdHMSFwoPaWRfcmV0ZW50aW9uX21zGAEgASgDEg0KBXRyZWVzGAIgASgNEhYKDmxvY2tzX3Blcl9yb290GAMgASgNEhYKDmhvbGRzX3Blcl9yb290GAQgASgNEhsKE3N0cmVhbV93aW5kb3dfYnl0ZXMYBSABKA0SEwoLYmxvY2tfc3RlcHMYBiABKA0SFgoOYnl0ZXNfcGVyX3Jvb3QYByABKA0iigcKCFByb3Bvc2FsEg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIOCgZsZWRnZXIYAyABKAkSDgoGbnVtYmVyGAQgASgEEhIKCmV4cGlyZXNfbXMYECABKAMSDQoFZXBvY2gYESABKAQSCwoDZXJhGEIgASgMEikKCHJvdGF0aW9uGAUgASgLMhUuY2FsbHRyZWUudjEuUm90YXRpb25IABIlCgZtZW1iZXIYBiABKAsyEy5jYWxsdHJlZS52MS5NZW1iZXJIABIpCgRwZWVyGAcgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0SAASJQoGbGltaXRzGAggASgLMhMuY2FsbHRyZWUudjEuTGltaXRzSAASLQoKYWN0aXZhdGlvbhgJIAEoCzIXLmNhbGx0cmVlLnYxLkFjdGl2YXRpb25IABITCglleHB1bHNpb24YCiABKAlIABItCgpzZXR0bGVtZW50GAsgASgLMhcuY2FsbHRyZWUudjEuU2V0dGxlbWVudEgAEi8KCnN1Y2Nlc3NvcnMYDCABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXRIABIjCgVmZW5jZRgNIAEoCzISLmNhbGx0cmVlLnYxLkZlbmNlSAASDQoDY3V0GDIgASgMSAASFAoKcmVjb25jaWxlZBgzIAEoCUgAEicKB3VwZ3JhZGUYHiABKAsyFC5jYWxsdHJlZS52MS5VcGdyYWRlSAASKgoIb2JzZXJ2ZXIYFCABKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3JIABImCgRzaXRlGBIgASgLMhYuY2FsbHRyZWUudjEuUGxhY2VtZW50SAASJwoHY2hhbmdlcxgTIAEoCzIULmNhbGx0cmVlLnYxLkNoYW5nZXNIABIrCglyZW9wZW5pbmcYbiABKAsyFi5jYWxsdHJlZS52MS5SZW9wZW5pbmdIABIPCgV0cnVzdBhvIAEoCUgAEiEKBHBvcnQYPCABKAsyES5jYWxsdHJlZS52MS5Qb3J0SAASLgoLcG9ydF9yZXBhaXIYPSABKAsyFy5jYWxsdHJlZS52MS5Qb3J0UmVwYWlySAASLgoLaGVsZF90aW1lcnMYRiABKAsyFy5jYWxsdHJlZS52MS5IZWxkVGltZXJzSABCCAoGY2hhbmdlSgYIzAMQzQMiKgoJUmVvcGVuaW5nEg4KBmRpZ2VzdBgBIAEoDBINCgVndWVzcxgCIAEoCCIvCgdDaGFuZ2VzEiQKBXBhcnRzGAEgAygLMhUuY2FsbHRyZWUudjEuUHJvcG9zYWwiKgoHVXBncmFkZRIOCgZmb3JtYXQYASABKA0SDwoHd2l0aG91dBgCIAMoCSLBAQoKU2V0dGxlbWVudBIMCgRyb290GAEgASgJEg4KBnNlcmlhbBgCIAEoBhIOCgZjb21taXQYAyABKAgSDQoFcHJvb2YYBCABKAwSDQoFZ3Vlc3MYBSABKAgSDgoGZmVuY2VkGAYgASgIEg8KB3dpdGhvdXQYByADKAkSEwoLY2VydGlmaWNhdGUYCCABKAwSMQoIZXZpZGVuY2UYCSABKAsyHy5jYWxsdHJlZS52MS5TZXR0bGVtZW50RXZpZGVuY2UiWwoSU2V0dGxlbWVudEV2aWRlbmNlEhIKCnN0YXRlbWVudHMYASADKAwSDwoHcmVjZWlwdBgCIAEoDBIPCgdjaGVja2VkGAMgASgIEg8KB3ZvdWNoZXIYBCABKAwiJQoFRmVuY2USDAoEcm9vdBgBIAEoCRIOCgZzZXJpYWwYAiABKAYiYQoIUm90YXRpb24SDAoEc2VhdBgBIAEoDRIoCghuZXdjb21lchgCIAEoCzIWLmNhbGx0cmVlLnYxLlZhbGlkYXRvchINCgVzZWF0cxgQIAEoDRIOCgZsZWF2ZXIYESABKAwiggEKCkFjdGl2YXRpb24SLgoIY29udHJhY3QYASABKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SDgoGaGVpZ2h0GAIgASgEEg4KBnNvdXJjZRgDIAEoCRIkCgdyYXdfaWRzGBAgASgLMhMuY2FsbHRyZWUudjEuUmF3SWRzIhoKBlJhd0lkcxIQCghwcmVmaXhlcxgBIAMoCSJFCgZEZWNyZWUSEAoIcHJvcG9zYWwYASABKAwSKQoJYXBwcm92YWxzGAIgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlImEKCVNpZ25hdHVyZRISCgpwdWJsaWNfa2V5GAEgASgMEhEKCXNpZ25hdHVyZRgCIAEoDBItCgZzZWNvbmQYECABKAsyHS5jYWxsdHJlZS52MS5Db3VudGVyc2lnbmF0dXJlIjkKEENvdW50ZXJzaWduYXR1cmUSEgoKcHVibGljX2tleRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwqRAoGU2NoZW1lEhYKElNDSEVNRV9VTlNQRUNJRklFRBAAEg4KClNDSEVNRV9CTFMQARISCg5TQ0hFTUVfRUQyNTUxORACQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_port, file_calltree_v1_timer]);
 
 /**
  * Genesis founds a consortium. The consortium's id is the SHA-256 of these bytes as distributed.
@@ -198,7 +198,7 @@ export type Validator = Message<"calltree.v1.Validator"> & {
   name: string;
 
   /**
-   * The Ed25519 key for links, ordering, clock readings and Ed25519 certificates.
+   * The Ed25519 key for links, ordering, clock readings, approvals and Ed25519 certificates.
    *
    * @generated from field: bytes node_key = 2;
    */
@@ -229,13 +229,6 @@ export type Validator = Message<"calltree.v1.Validator"> & {
    * @generated from field: string api_address = 6;
    */
   apiAddress: string;
-
-  /**
-   * From format 7: the Ed25519 key that approves proposals and signs cuts for this seat. Without one, the node key does.
-   *
-   * @generated from field: bytes approver_key = 460;
-   */
-  approverKey: Uint8Array;
 };
 
 /**
@@ -569,14 +562,6 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
      */
     value: HeldTimers;
     case: "heldTimers";
-  } | {
-    /**
-     * From format 7.
-     *
-     * @generated from field: calltree.v1.Approvers approvers = 460;
-     */
-    value: Approvers;
-    case: "approvers";
   } | { case: undefined; value?: undefined };
 };
 
@@ -586,144 +571,6 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
  */
 export const ProposalSchema: GenMessage<Proposal> = /*@__PURE__*/
   messageDesc(file_calltree_v1_consortium, 8);
-
-/**
- * Approvers gives some seats an approver, or another one. The next epoch begins at once, with the same validators.
- *
- * @generated from message calltree.v1.Approvers
- */
-export type Approvers = Message<"calltree.v1.Approvers"> & {
-  /**
-   * @generated from field: repeated calltree.v1.Approver seats = 1;
-   */
-  seats: Approver[];
-};
-
-/**
- * Describes the message calltree.v1.Approvers.
- * Use `create(ApproversSchema)` to create a new message.
- */
-export const ApproversSchema: GenMessage<Approvers> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 9);
-
-/**
- * Approver is the key that approves for a validator's seat.
- *
- * @generated from message calltree.v1.Approver
- */
-export type Approver = Message<"calltree.v1.Approver"> & {
-  /**
-   * @generated from field: string validator = 1;
-   */
-  validator: string;
-
-  /**
-   * @generated from field: bytes key = 2;
-   */
-  key: Uint8Array;
-};
-
-/**
- * Describes the message calltree.v1.Approver.
- * Use `create(ApproverSchema)` to create a new message.
- */
-export const ApproverSchema: GenMessage<Approver> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 10);
-
-/**
- * Enactment is a ledger's record of a proposal that it has enacted.
- *
- * @generated from message calltree.v1.Enactment
- */
-export type Enactment = Message<"calltree.v1.Enactment"> & {
-  /**
-   * How many proposals the ledger had enacted or refused before.
-   *
-   * @generated from field: uint64 number = 1;
-   */
-  number: bigint;
-
-  /**
-   * @generated from field: uint64 epoch = 2;
-   */
-  epoch: bigint;
-
-  /**
-   * @generated from field: uint64 height = 3;
-   */
-  height: bigint;
-
-  /**
-   * @generated from field: int64 time_ms = 4;
-   */
-  timeMs: bigint;
-
-  /**
-   * What the approvers signed.
-   *
-   * @generated from field: bytes digest = 5;
-   */
-  digest: Uint8Array;
-
-  /**
-   * What it changed, in words.
-   *
-   * @generated from field: repeated string subjects = 6;
-   */
-  subjects: string[];
-
-  /**
-   * Those that counted, in the order of the seats.
-   *
-   * @generated from field: repeated calltree.v1.SeatApproval approvals = 7;
-   */
-  approvals: SeatApproval[];
-
-  /**
-   * The encoded Proposal. Only an auditor is shown it, since a settlement may carry a member's receipt.
-   *
-   * @generated from field: bytes proposal = 8;
-   */
-  proposal: Uint8Array;
-};
-
-/**
- * Describes the message calltree.v1.Enactment.
- * Use `create(EnactmentSchema)` to create a new message.
- */
-export const EnactmentSchema: GenMessage<Enactment> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 11);
-
-/**
- * SeatApproval is one seat's approval of a proposal.
- *
- * @generated from message calltree.v1.SeatApproval
- */
-export type SeatApproval = Message<"calltree.v1.SeatApproval"> & {
-  /**
-   * @generated from field: string validator = 1;
-   */
-  validator: string;
-
-  /**
-   * @generated from field: calltree.v1.Signature signature = 2;
-   */
-  signature?: Signature | undefined;
-
-  /**
-   * The seat had no approver.
-   *
-   * @generated from field: bool by_node_key = 3;
-   */
-  byNodeKey: boolean;
-};
-
-/**
- * Describes the message calltree.v1.SeatApproval.
- * Use `create(SeatApprovalSchema)` to create a new message.
- */
-export const SeatApprovalSchema: GenMessage<SeatApproval> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 12);
 
 /**
  * Reopening confirms what a ledger allows after its cut. It stays closed until then.
@@ -751,7 +598,7 @@ export type Reopening = Message<"calltree.v1.Reopening"> & {
  * Use `create(ReopeningSchema)` to create a new message.
  */
 export const ReopeningSchema: GenMessage<Reopening> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 13);
+  messageDesc(file_calltree_v1_consortium, 9);
 
 /**
  * Changes take effect together or not at all. No two may change the same thing.
@@ -773,7 +620,7 @@ export type Changes = Message<"calltree.v1.Changes"> & {
  * Use `create(ChangesSchema)` to create a new message.
  */
 export const ChangesSchema: GenMessage<Changes> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 14);
+  messageDesc(file_calltree_v1_consortium, 10);
 
 /**
  * Upgrade puts a ledger into a later format, at the end of the block that enacts it.
@@ -799,7 +646,7 @@ export type Upgrade = Message<"calltree.v1.Upgrade"> & {
  * Use `create(UpgradeSchema)` to create a new message.
  */
 export const UpgradeSchema: GenMessage<Upgrade> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 15);
+  messageDesc(file_calltree_v1_consortium, 11);
 
 /**
  * Settlement decides, on this ledger alone, one tree whose root has been expelled.
@@ -873,7 +720,7 @@ export type Settlement = Message<"calltree.v1.Settlement"> & {
  * Use `create(SettlementSchema)` to create a new message.
  */
 export const SettlementSchema: GenMessage<Settlement> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 16);
+  messageDesc(file_calltree_v1_consortium, 12);
 
 /**
  * SettlementEvidence is what justifies a settlement. Every validator of the ledger checks it.
@@ -915,7 +762,7 @@ export type SettlementEvidence = Message<"calltree.v1.SettlementEvidence"> & {
  * Use `create(SettlementEvidenceSchema)` to create a new message.
  */
 export const SettlementEvidenceSchema: GenMessage<SettlementEvidence> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 17);
+  messageDesc(file_calltree_v1_consortium, 13);
 
 /**
  * Fence keeps this ledger from applying an expelled root's commit of one tree, so that another ledger can guess how it ended.
@@ -939,7 +786,7 @@ export type Fence = Message<"calltree.v1.Fence"> & {
  * Use `create(FenceSchema)` to create a new message.
  */
 export const FenceSchema: GenMessage<Fence> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 18);
+  messageDesc(file_calltree_v1_consortium, 14);
 
 /**
  * Rotation gives a seat to a newcomer, as soon as the newcomer reports that it has caught up.
@@ -979,7 +826,7 @@ export type Rotation = Message<"calltree.v1.Rotation"> & {
  * Use `create(RotationSchema)` to create a new message.
  */
 export const RotationSchema: GenMessage<Rotation> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 19);
+  messageDesc(file_calltree_v1_consortium, 15);
 
 /**
  * Activation makes a contract version the one that new segments run.
@@ -1019,7 +866,7 @@ export type Activation = Message<"calltree.v1.Activation"> & {
  * Use `create(ActivationSchema)` to create a new message.
  */
 export const ActivationSchema: GenMessage<Activation> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 20);
+  messageDesc(file_calltree_v1_consortium, 16);
 
 /**
  * RawIds says where a contract may have keys that it made from ids which were not escaped.
@@ -1040,10 +887,10 @@ export type RawIds = Message<"calltree.v1.RawIds"> & {
  * Use `create(RawIdsSchema)` to create a new message.
  */
 export const RawIdsSchema: GenMessage<RawIds> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 21);
+  messageDesc(file_calltree_v1_consortium, 17);
 
 /**
- * Decree is a proposal with its approvals, which are signatures by the seats' approvers, or by the node keys of seats that have none.
+ * Decree is a proposal with its approvals, which are signatures by node keys.
  *
  * @generated from message calltree.v1.Decree
  */
@@ -1064,7 +911,7 @@ export type Decree = Message<"calltree.v1.Decree"> & {
  * Use `create(DecreeSchema)` to create a new message.
  */
 export const DecreeSchema: GenMessage<Decree> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 22);
+  messageDesc(file_calltree_v1_consortium, 18);
 
 /**
  * Signature is a signature with the key that made it.
@@ -1095,7 +942,7 @@ export type Signature = Message<"calltree.v1.Signature"> & {
  * Use `create(SignatureSchema)` to create a new message.
  */
 export const SignatureSchema: GenMessage<Signature> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 23);
+  messageDesc(file_calltree_v1_consortium, 19);
 
 /**
  * Countersignature is what its key would have signed in a draft: the call, or for the submitter, the first attempt.
@@ -1119,7 +966,7 @@ export type Countersignature = Message<"calltree.v1.Countersignature"> & {
  * Use `create(CountersignatureSchema)` to create a new message.
  */
 export const CountersignatureSchema: GenMessage<Countersignature> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 24);
+  messageDesc(file_calltree_v1_consortium, 20);
 
 /**
  * Scheme is how a validator set signs headers.

@@ -8,20 +8,31 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
-// enrolInSightOfB gives each seat of ledger a an approver, and has b follow that.
-func (w cutWorld) enrolInSightOfB() {
+// replaceMajorityInSightOfB gives a majority of the seats of ledger a to newcomers, has b follow that, and returns the new set.
+func (w cutWorld) replaceMajorityInSightOfB() *wire.ValidatorSet {
 	a := w.ledger("a")
-	w.decree(a, approversOf("/first", a.View().Validators.Validators...))
-	w.run()
+	for seat := range certify.Majority(a.View().Validators) {
+		w.rotate(a, uint32(seat))
+		w.run()
+	}
 	w.submit(w.call("sale", "a", "call b [ put k 1 ]"))
 	w.run()
-	require.Empty(w.t, w.ledger("b").View().Peers["a"].Validators.WithoutApprover())
+	require.Equal(w.t, a.View().Validators.Epoch, w.ledger("b").View().Peers["a"].Validators.Epoch)
+	return a.View().Validators
+}
+
+// cutUntil has a thief cut its copy of a ledger again and again, until that has reached an epoch.
+func cutUntil(thief *testbed.Ledger, epoch uint64) {
+	for thief.View().Validators.Epoch < epoch {
+		must(thief.Cut(thief.Checkpoint(), ledger.CutTerms{}))
+	}
 }
 
 func (w cutWorld) expectBToTake(forged *wire.Succession) {
@@ -35,10 +46,10 @@ func (w cutWorld) expectBToTake(forged *wire.Succession) {
 func TestAPeerRefusesACutByNodeKeysThatNamesThePresentSeats(t *testing.T) {
 	w := newCutWorld(t, nil)
 	w.run()
-	a := w.ledger("a")
-	thief, before := must(a.Twin()), a.Checkpoint()
-	w.enrolInSightOfB()
-	w.expectBToTake(must(thief.Cut(before, ledger.CutTerms{Next: a.View().Validators.Validators})))
+	thief := must(w.ledger("a").Twin())
+	present := w.replaceMajorityInSightOfB()
+	cutUntil(thief, present.Epoch-1)
+	w.expectBToTake(must(thief.Cut(thief.Checkpoint(), ledger.CutTerms{Next: present.Validators})))
 }
 
 func TestAPeerRefusesACutByNodeKeysThatSupersedesAnEarlierOne(t *testing.T) {
@@ -48,13 +59,13 @@ func TestAPeerRefusesACutByNodeKeysThatSupersedesAnEarlierOne(t *testing.T) {
 	thief, before := must(a.Twin()), a.Checkpoint()
 	genuine := must(a.Cut(before, ledger.CutTerms{}))
 	w.accept(genuine, "b", "c", "d")
-	w.enrolInSightOfB()
+	present := w.replaceMajorityInSightOfB()
 
 	var own []*wire.Validator
-	for seat := range a.View().Validators.Seats() {
+	for seat := range present.Seats() {
 		own = append(own, testbed.Validator(fmt.Sprint("thief-", seat)))
 	}
 	must(thief.Cut(before, ledger.CutTerms{Next: own}))
-	must(thief.Cut(thief.Checkpoint(), ledger.CutTerms{}))
+	cutUntil(thief, present.Epoch)
 	w.expectBToTake(must(thief.Cut(thief.Checkpoint(), ledger.CutTerms{Supersedes: []*wire.Certificate{cut.Certificate(genuine)}})))
 }
