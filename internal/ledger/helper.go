@@ -72,14 +72,15 @@ func (h *helper) end(t *trial) {
 	}
 }
 
-// reserve reports whether it has been the first to come to a tree.
-func (h *helper) reserve(p *presence) bool {
-	first := p.trial.CompareAndSwap(nil, &h.placeholder)
-	if first {
+// reserve keeps other threads from a tree, unless one has it already. The tree may be nil.
+func (h *helper) reserve(p *presence) {
+	if p != nil && p.trial.CompareAndSwap(nil, &h.placeholder) {
 		h.reserved = append(h.reserved, p)
 	}
-	return first
 }
+
+// hasReserved stays true until this helper itself tries the tree, or lets go of it.
+func (h *helper) hasReserved(p *presence) bool { return p.trial.Load() == &h.placeholder }
 
 // unreserve frees the reserved trees that no trial has claimed.
 func (h *helper) unreserve() {

@@ -28,7 +28,7 @@ const (
 
 // treeWarmer fetches the trees of the inputs from next to end. The forest may be nil, and may lack the tree.
 type treeWarmer struct {
-	// It has either the holds or a helper, which may look into a tree only once it has reserved that.
+	// It has either the holds or a helper, which may look into a tree only while it has that reserved.
 	holds     *hold.Table
 	helper    *helper
 	treeOf    func(i int) (*forest, uint64)
@@ -48,10 +48,9 @@ func (w *treeWarmer) advance(i int) {
 }
 
 func (w *treeWarmer) step(i int) {
-	// A tree may have ended since it was found, and its record may have been wiped or used again.
 	ahead := func(lead int) *presence {
 		if n := i + lead; n >= w.next && n < w.end {
-			if p := w.found[n%len(w.found)]; p != nil && (w.helper != nil || p.Presence != nil) {
+			if p := w.found[n%len(w.found)]; p != nil && w.mayLookInto(p) {
 				return p
 			}
 		}
@@ -65,9 +64,10 @@ func (w *treeWarmer) step(i int) {
 	if n := i + treeLead; n >= w.next && n < w.end {
 		w.found[n%len(w.found)] = warmTree(w.treeOf(n))
 	}
-	if p := ahead(partsLead); p != nil && w.helper != nil && !w.helper.reserve(p) {
-		w.found[(i+partsLead)%len(w.found)] = nil
-	} else if p != nil {
+	if n := i + partsLead; w.helper != nil && n >= w.next && n < w.end {
+		w.helper.reserve(w.found[n%len(w.found)])
+	}
+	if p := ahead(partsLead); p != nil {
 		p.warmParts()
 	}
 	if p := ahead(entriesLead); p != nil {
@@ -79,6 +79,15 @@ func (w *treeWarmer) step(i int) {
 	if w.holds != nil {
 		warmHolds(w.holds, ahead)
 	}
+}
+
+// mayLookInto must be asked at every step, since an input is taken between any two. That may have ended the tree, whose record is
+// then wiped or used again. On a helper it may have been a trial of the same tree, which has freed that for other threads.
+func (w *treeWarmer) mayLookInto(p *presence) bool {
+	if w.helper != nil {
+		return w.helper.hasReserved(p)
+	}
+	return p.Presence != nil
 }
 
 // warmHolds fetches what it takes to release the trees that are so far ahead.

@@ -137,15 +137,19 @@ func (t *Table) admitsLast(owner *Owner, claims []Claim, get func(string) []byte
 		}
 		repeated = repeated || other.mode == c.mode
 	}
-	if repeated && c.mode != Reserved {
+	own := owner.find(Target{Key: c.Key})
+	if own != nil && !own.precedes(c.at, c.Key, c.mode) {
+		return false
+	}
+	if repeated && c.mode != Reserved { // The rest depends on the key and the mode, and not on the claim's place in its tree.
 		return true
 	}
-	own, e := owner.find(Target{Key: c.Key}), t.keys.Get(c.Key)
+	e := t.keys.Get(c.Key)
 	if e == nil {
 		e = &entry{committed: get(c.Key)}
 	}
 	switch {
-	case e.base(own).IsBalance() != (c.mode == Reserved), own != nil && !own.precedes(c.at, c.Key, c.mode):
+	case e.base(own).IsBalance() != (c.mode == Reserved):
 		return false
 	case own != nil && len(own.stretches) > mostClaims:
 		return false
