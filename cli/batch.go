@@ -39,8 +39,6 @@ the name is this file's. If some lines have other roots or submitters, the name 
 Under one name each line is paid at most once, so after any failure run the same command again. Lines that were decided before
 are marked as repeats. A new name means new payments. Once a file with no ids has been sent in full, only --outcomes reads it.
 
-For four eyes, a maker runs the command with --prepare, which only signs. A checker runs it with --approve, within a day.
-
 The exit code is 0 if every line has been applied on all its ledgers. Otherwise it is the first that applies of 8 (split),
 5 (not known), 4 (refused), 6 (an id was used for another call) and 3 (rejected). After 5 or 4, run it again. It is 1 after any
 other failure, and the message then says what was sent and what to do.`
@@ -52,8 +50,6 @@ type batchFlags struct {
 	name, csvFile, subject string
 	rows                   int
 	sums                   []string
-	// prepare and approve name the file of a maker's signatures.
-	prepare, approve string
 	// keyOf has the key that signs for a member, which may be a delegate's.
 	keyOf map[string]string
 	// These two are of earlier releases, and only get advice.
@@ -90,11 +86,6 @@ func (app App) batchCommand() *cobra.Command {
 	flags.BoolVar(&b.sender.Booked, "booked", false, "wait also until outside systems have booked each line, or else exit with 5")
 	flags.BoolVar(&b.asJSON, "json", false, "print lines of JSON")
 	flags.StringVar(&b.csvFile, "csv", "", "write the outcomes to a `file` for a spreadsheet, or - for standard output")
-	flags.StringVar(&b.prepare, "prepare", "", "as the maker, sign each line into this new `file`, and send nothing")
-	flags.StringVar(&b.approve, "approve", "", "as the checker, countersign the maker's `file` of signatures, and send the lines")
-	command.MarkFlagsMutuallyExclusive("prepare", "approve", "check", "seal", "outcomes")
-	command.MarkFlagsMutuallyExclusive("prepare", "approve", "dry-run") // A rehearsal would have only one of the two keys.
-	command.MarkFlagsMutuallyExclusive("prepare", "csv")
 	command.MarkFlagsMutuallyExclusive("json", "csv")
 	command.MarkFlagsMutuallyExclusive("check", "seal", "csv")
 	command.MarkFlagsMutuallyExclusive("check", "seal", "dry-run", "outcomes")
@@ -116,12 +107,6 @@ func (app App) batchCommand() *cobra.Command {
 		}
 		b.sender.Client, b.sender.Terms.Patience = s.Client, cmp.Or(b.sender.Terms.Patience, client.OneAttempt)
 		b.sender.Silence = orNever(b.sender.Silence)
-		if b.prepare != "" {
-			return b.signAsMaker(ctx, s, file)
-		}
-		if err := b.signAsChecker(ctx, s, file); err != nil {
-			return usageError("%w\nNothing was sent", err)
-		}
 		return b.run(ctx, s, file)
 	})
 	command.RunE = func(command *cobra.Command, args []string) error {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/staff"
-	"harbourline.example/calltree/wire"
 )
 
 const (
@@ -114,25 +112,6 @@ func (e *expiry) Set(text string) error {
 	return nil
 }
 
-// limitsFlag takes one limit each time, since a comma in an amount must not begin another.
-type limitsFlag struct{ byName *map[string]int64 }
-
-func (limitsFlag) String() string { return "" }
-func (limitsFlag) Type() string   { return "name=amount" }
-
-func (l limitsFlag) Set(text string) error {
-	name, amount, _ := strings.Cut(text, "=")
-	most, err := strconv.ParseInt(amount, 10, 64)
-	if err != nil {
-		return errors.New("write it as NAME=AMOUNT, with a whole number in plain digits")
-	}
-	if _, twice := (*l.byName)[name]; twice {
-		return fmt.Errorf("%s has a limit already", name)
-	}
-	(*l.byName)[name] = most
-	return nil
-}
-
 func (app App) delegateAddCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "add NAME",
@@ -143,18 +122,16 @@ Without --public-key, the key is members/MEMBER/NAME.key, which is made if it is
 ` + changeHelp,
 		Example: app.examples(
 			"delegate add alice --as inst01 --method cash/bank.transfer --read cash/bank/balance/inst01: --expires 720h",
-			"delegate add bob --as inst01 --method 'title/registry.*' --paired --role checker --limit USD=100000000 --expires 8h"),
+			"delegate add bob --as inst01 --method 'title/registry.*' --paired --expires 8h"),
 		Args: cobra.ExactArgs(1),
 	}
-	d := client.Delegate{Limits: map[string]int64{}}
+	var d client.Delegate
 	var expires expiry
 	flags, asJSON := command.Flags(), jsonFlag(command)
 	flags.BytesHexVar(&d.PublicKey, "public-key", nil, "the delegate's key in `hex`, as 'delegate init' prints it")
 	flags.StringSliceVar(&d.Methods, "method", nil, "a `method` that it may call, as ledger/contract.method or ledger/contract.*")
 	flags.StringArrayVar(&d.Reads, "read", nil, "a `prefix` of ledger/contract/rest that it may read; give it once for each")
 	flags.BoolVar(&d.Paired, "paired", false, "demand a second key of the member's on each of its calls")
-	flags.StringSliceVar(&d.Roles, "role", nil, "a `role` that contracts may ask of it, such as maker or checker")
-	flags.Var(limitsFlag{&d.Limits}, "limit", "the most that contracts let it agree to in one call, such as USD=5000000")
 	flags.Var(&expires, "expires", expiresUsage)
 	require(command, "expires")
 	command.MarkFlagsOneRequired("method", "read")
@@ -196,11 +173,11 @@ func (app App) delegateListCommand() *cobra.Command {
 	asJSON := jsonFlag(command)
 	return app.onStaff(command, func(ctx context.Context, s *session, of staff.Staff, _ []string) error {
 		rows, err := of.List(ctx)
-		headings := []any{"NAME", "STATE", "EXPIRES", "PAIRED", "AUTHORITY", "METHODS", "READS", "LEDGERS", "KEY"}
+		headings := []any{"NAME", "STATE", "EXPIRES", "PAIRED", "METHODS", "READS", "LEDGERS", "KEY"}
 		return errors.Join(notAsked(err), printRows(s.out, *asJSON, rows, headings, func(d *staff.Listed) []any {
 			return []any{
-				d.Name, d.State, timestamp(d.ExpiresMs), d.Paired, wire.NewAuthority(d.Roles, d.Limits).Text(),
-				strings.Join(d.Methods, ","), strings.Join(d.Reads, " "), strings.Join(d.Ledgers, ","), d.PublicKey,
+				d.Name, d.State, timestamp(d.ExpiresMs), d.Paired, strings.Join(d.Methods, ","), strings.Join(d.Reads, " "),
+				strings.Join(d.Ledgers, ","), d.PublicKey,
 			}
 		}))
 	})

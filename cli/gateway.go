@@ -39,8 +39,6 @@ const (
 type gatewayFlags struct {
 	daemon
 	listen, tokenFile, certificate, key string
-	// These three are for an identity provider.
-	issuer, audience, subjects string
 }
 
 func (app App) gatewayCommand() *cobra.Command {
@@ -51,8 +49,7 @@ func (app App) gatewayCommand() *cobra.Command {
 		Long: `Serve HTTP and JSON for one member, until Ctrl-C. It signs with that member's key, fails over and verifies.
 
 Every request must show a token. There is one for each key in --as: the member's own can do all that the member can, and a
-delegate's only what the ledgers let that delegate. With --oidc-issuer, the tokens are instead those of an identity provider,
-and each of its subjects has a delegate's key. /openapi.json describes the service.`,
+delegate's only what the ledgers let that delegate. /openapi.json describes the service.`,
 		Example: app.examples("gateway --as inst02", "gateway --as inst02/payroll,inst02/reports",
 			"gateway --profile production --listen :7411 --tls-cert gateway.crt --tls-key gateway.key"),
 		Args: cobra.NoArgs,
@@ -62,12 +59,7 @@ and each of its subjects has a delegate's key. /openapi.json describes the servi
 	flags.StringVar(&g.tokenFile, "token-file", "", "the token's `file`, made if it is missing (default members/NAME.token)")
 	flags.StringVar(&g.certificate, "tls-cert", "", "a certificate `file` in PEM, to serve HTTPS")
 	flags.StringVar(&g.key, "tls-key", "", "that certificate's key `file`")
-	flags.StringVar(&g.issuer, "oidc-issuer", "", "take only the tokens of the OpenID Connect provider at this `URL`")
-	flags.StringVar(&g.audience, "oidc-audience", "", "the `audience` that its tokens must name")
-	flags.StringVar(&g.subjects, "oidc-subjects", "", "a TOML `file` with a line such as 'u123' = 'inst01/alice' for each subject")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
-	command.MarkFlagsRequiredTogether("oidc-issuer", "oidc-audience", "oidc-subjects")
-	command.MarkFlagsMutuallyExclusive("oidc-issuer", "token-file")
 	target := app.signerFlags(command, "the `member` whose key it holds, or some of its delegates, or both")
 	command.Flags().StringToStringVar(&target.observers, "observer", nil,
 		"read a ledger's history and statements from an observer, given as `LEDGER=NAME`")
@@ -77,10 +69,6 @@ and each of its subjects has a delegate's key. /openapi.json describes the servi
 }
 
 func (g *gatewayFlags) serve(ctx context.Context, s *session, _ []string) error {
-	subjects, err := g.readSubjects(s)
-	if err != nil {
-		return err
-	}
 	signers, err := s.signers()
 	if err != nil {
 		return err
@@ -94,16 +82,11 @@ func (g *gatewayFlags) serve(ctx context.Context, s *session, _ []string) error 
 	}
 	defer listener.Close()
 	store := func() (*documents.Store, error) { return s.documentsOf(signers[0].Name) }
-	service := gateway.Config{Client: s.Client, Documents: store}
-	files := []string{"from " + g.issuer}
-	if subjects == nil {
-		service.Tokens, files, err = g.loadTokens(s, signers)
-	} else {
-		service.Provider, err = g.provider(ctx, subjects, signers)
-	}
+	tokens, files, err := g.loadTokens(s, signers)
 	if err != nil {
 		return err
 	}
+	service := gateway.Config{Client: s.Client, Tokens: tokens, Documents: store}
 	server := gateway.NewServer(service, slog.NewLogLogger(g.log.Handler(), slog.LevelWarn))
 	server.Handler = gateway.Measure(server.Handler, g.Metrics())
 	fmt.Fprintf(s.out, "Gateway %s://%s\nToken   %s\nIt signs as %s. Ctrl-C stops it.\n",

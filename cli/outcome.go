@@ -61,7 +61,7 @@ func showOutcome(out io.Writer, v view.Outcome) error {
 		table.row("Call", v.Call+", signed by "+strings.Join(v.Signers, ", "))
 	}
 	for _, actor := range v.Actors {
-		table.row("Acting", actor.String()+", with the key "+actor.PublicKey)
+		table.row("Acting", actor.Member+"/"+actor.Name+", with the key "+actor.PublicKey)
 	}
 	if v.Timer != nil {
 		table.row("Timer", v.Timer.Name+", due at "+timestamp(v.Timer.DueMs))

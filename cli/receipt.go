@@ -36,7 +36,7 @@ func describeEntry(v view.Entry) string {
 	}
 	c, signers := v.Call, strings.Join(v.Call.Signers, ", ")
 	for _, actor := range c.Actors {
-		signers += " [by " + actor.String() + "]"
+		signers += " [by " + actor.Member + "/" + actor.Name + "]"
 	}
 	if c.Timer != nil {
 		signers += " [timer " + c.Timer.Name + "]"

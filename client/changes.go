@@ -61,12 +61,10 @@ type Deal struct {
 	Reference string
 	// These are shown to signers, auditors, and those who see one of its postings or events here.
 	Submitter, ID string
-	// Signers are shown to themselves and to auditors. So are the next four lines, which only the root ledger has.
+	// Signers are shown to themselves and to auditors. So are the next three lines, which only the root ledger has.
 	Signers      []string
 	Method       string
 	Args, Result json.RawMessage
-	// Actors are the delegates that signed.
-	Actors []*wire.Actor `json:",omitempty"`
 	// Ledgers are the others that took part.
 	Ledgers []string
 
@@ -136,7 +134,6 @@ func (b *ChangedBlock) extend(ledger string, more *wire.ChangedBlock) {
 			b.Deals = append(b.Deals, Deal{
 				Index: part.Index, Root: part.Root, Reference: hex.EncodeToString(part.Reference), Signers: part.Signers,
 				Method: part.Method, Args: part.Args, Result: part.Result, Ledgers: part.Ledgers, Local: part.Local, Batch: part.Batch,
-				Actors: part.Actors,
 			})
 		}
 		deal := &b.Deals[len(b.Deals)-1]

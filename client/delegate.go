@@ -12,9 +12,6 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// CodeBeyondAuthority refuses a call whose keys lack a role or a limit that its contract asks for. Other keys can still sign it.
-const CodeBeyondAuthority = "beyond_authority"
-
 // Delegate is a key that a member has given to one of its staff or its programs. It signs as Signer{Name: member, Key: its key}.
 // Each ledger keeps its own list, and a tree runs only on ledgers that have the key.
 type Delegate struct {
@@ -29,9 +26,6 @@ type Delegate struct {
 	Expires time.Time
 	// Paired has each of its calls need a second key of the member's. See [Draft.Countersign].
 	Paired bool
-	// Roles and Limits are for contracts to read. Receipts show them to all the signers of the key's calls.
-	Roles  []string
-	Limits map[string]int64
 	// Suspended is set in a listing if the ledger has had a cut since the key was added. That may have lost its revocation, so it
 	// works only once it has been added again.
 	Suspended bool
@@ -43,7 +37,7 @@ func (c *Client) AddDelegate(ctx context.Context, member Signer, ledger string, 
 	grant := &wire.Delegate{
 		Name: d.Name, PublicKey: d.PublicKey, ExpiresMs: d.Expires.UnixMilli(), Paired: d.Paired,
 		Methods: slices.Compact(slices.Sorted(slices.Values(d.Methods))), Reads: slices.Compact(slices.Sorted(slices.Values(d.Reads))),
-		Branch: wire.BranchOf(c.Trust().CutDigest(ledger)), Authority: wire.NewAuthority(d.Roles, d.Limits),
+		Branch: wire.BranchOf(c.Trust().CutDigest(ledger)),
 	}
 	answer, err := c.askOfDelegates(ctx, member, ledger, &wire.DelegateQuery{Action: &wire.DelegateQuery_Add{Add: grant}})
 	return answer, asChange(err)
@@ -93,7 +87,6 @@ func delegatesIn(answer receipt.Statement) (delegates []Delegate) {
 		delegates = append(delegates, Delegate{
 			Name: d.Name, PublicKey: d.PublicKey, Methods: d.Methods, Reads: d.Reads, Expires: time.UnixMilli(d.ExpiresMs).UTC(),
 			Paired: d.Paired, Suspended: d.Branch != wire.BranchOf(answer.Header().AfterCut()),
-			Roles: d.Authority.GetRoles(), Limits: d.Authority.LimitsByName(),
 		})
 	}
 	slices.SortFunc(delegates, func(a, b Delegate) int { return strings.Compare(a.Name, b.Name) })

@@ -203,9 +203,7 @@ func (f *flight) finish(droppedBy []string, unheard *wire.Outcome) {
 
 func (f *flight) retry(now time.Time, refusal *Error) {
 	// The refusal of an earlier submission of this id: the present one has not had an attempt yet.
-	// After a resend that is in doubt, which matters only if other keys may have signed that submission.
-	ofOtherKeys := refusal.Code == CodeBeyondAuthority && f.attempt == 1 && !f.current
-	inherited := f.outcome.Repeated && (f.outcome.Attempt > f.attempt || !f.errand.Resent() || ofOtherKeys)
+	inherited := f.outcome.Repeated && (f.outcome.Attempt > f.attempt || !f.errand.Resent())
 	f.attempt = f.outcome.Attempt
 	if refusal.Code == contract.Overloaded && refusal.Port == "" && !inherited { // A full port must not slow the other calls.
 		f.lane.refused(now)
@@ -213,12 +211,8 @@ func (f *flight) retry(now time.Time, refusal *Error) {
 	pause := min(backoffFirst<<min(f.attempt-1, 8), backoffCap)
 	f.retryAt = now.Add(max(refusal.RetryAfter, pause/2) + rand.N(pause/2))
 	switch {
-	case f.keys[0] == nil, request.ForOtherCut(f.outcome.Outcome),
-		!inherited && (!f.patientAt(f.retryAt) || refusal.Code == CodeBeyondAuthority):
+	case f.keys[0] == nil, request.ForOtherCut(f.outcome.Outcome), !inherited && !f.patientAt(f.retryAt):
 		f.giveUp(now, nil)
-	case inherited && refusal.Code == CodeBeyondAuthority: // It keeps its room, since that refusal cannot stand for its own.
-		f.lane.kept++
-		f.calls.begin(f)
 	case inherited:
 		f.enter(resting)
 		f.calls.admit(now, f)

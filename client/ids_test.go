@@ -13,7 +13,6 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
-	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 )
 
@@ -55,31 +54,6 @@ func TestAnOldRefusalIsNotFinalForACommittedCall(t *testing.T) {
 				t.Errorf("the call has committed, and the client is told %v, %v", outcome, err)
 			}
 		})
-	}
-}
-
-// A maker's call has been refused. It is submitted again with other keys, and the first validator sits on it.
-func TestARefusalOfOtherKeysIsNotTakenForThatOfAResentCall(t *testing.T) {
-	t.Parallel()
-	s := newScript(t)
-	s.decide = func(call *request.Call) *wire.Fault {
-		if call.Attempt > 1 {
-			return nil
-		}
-		return &wire.Fault{Code: "conflict", Cause: string(reason.BeyondAuthority)}
-	}
-	var sits atomic.Bool
-	for _, d := range s.doors {
-		d.take = func(requests []pool.Request) bool { return sits.Swap(false) || s.order(requests) }
-	}
-	call := pay("d", alice)
-	draft := must(client.Prepare(s.genesis.ID, call))
-	must(0, draft.Sign(alice))
-	_, err := s.client().Do(patient(t), client.Call{Draft: draft}) // With no key it has no second attempt.
-	wantError(t, err, client.ErrRefused, client.CodeBeyondAuthority)
-	sits.Store(true)
-	if outcome, err := s.client().Do(patient(t), call); err != nil || outcome.Attempt != 2 {
-		t.Errorf("got %v, %v", outcome, err)
 	}
 }
 

@@ -28,8 +28,7 @@ type SharedDraft struct {
 	// Sender is the signer who first sent it.
 	Sender string
 	Sent   time.Time
-	// Outcome is what has become of it. Its status is unknown until it has been submitted or withdrawn. Until then, its
-	// Actors are the delegates that have signed so far.
+	// Outcome is what has become of it. Its status is unknown until it has been submitted or withdrawn.
 	Outcome *Outcome
 	// Outdated means that it binds a version of its contract which has been replaced. Prepare it again, under the same id if you
 	// like. Submitting this one would use that up. It also means that another call has taken its id, and the outcome's Fault

@@ -31,11 +31,8 @@ var errBarred = errors.New("the id was rejected or withdrawn before a cut, so it
 
 // codeOf gives a refusal for its cut a code of its own. The ledger certifies one that earlier programs know to be no rejection.
 func codeOf(fault *wire.Fault) string {
-	switch reason.Cause(fault.GetCause()) {
-	case reason.OtherCut:
+	if fault.GetCause() == string(reason.OtherCut) {
 		return CodeOtherCut
-	case reason.BeyondAuthority:
-		return CodeBeyondAuthority
 	}
 	return fault.GetCode()
 }

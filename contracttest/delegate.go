@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -20,9 +19,6 @@ type Scope struct {
 	ValidFor time.Duration
 	// Paired has each of its calls need a second key.
 	Paired bool
-	// Roles and Limits are for contracts to read.
-	Roles  []string
-	Limits map[string]int64
 }
 
 // AddDelegate adds the delegate member/name on every ledger. Call, MayRead and MaySeeStatement then take that in place of a
@@ -31,7 +27,6 @@ func (n *Network) AddDelegate(delegate string, scope Scope) {
 	n.t.Helper()
 	expiresMs := n.nowMs + cmp.Or(scope.ValidFor, 365*24*time.Hour).Milliseconds()
 	grant := &wire.Delegate{Methods: scope.Methods, Reads: scope.Reads, ExpiresMs: expiresMs, Paired: scope.Paired}
-	grant.Authority = wire.NewAuthority(scope.Roles, scope.Limits)
 	n.changeDelegate(delegate, testbed.Adding(delegate, grant))
 }
 
@@ -67,5 +62,3 @@ func (n *Network) denial(root *testbed.Ledger, signed []byte) error {
 	}
 	return err
 }
-
-func (t *tape) Actors() []*wire.Actor { return t.Host.(contract.Staffed).Actors() }

@@ -9,11 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// ActedBy is the mode of the holds by which the first span of a trace names delegates, each as member/name/key/authority/beside.
-// They have no field of the outcome, since another signer's program may be of a release that would refuse one.
+// ActedBy is the mode of the holds by which the first span of a trace names delegates, each as member/name/key. They have no
+// field of the outcome, since another signer's program may be of a release that would refuse one.
 const ActedBy = "acted by"
-
-const besideMember = "member"
 
 // WithActors begins a trace with the delegates that signed its call. Other ledgers write the rest, so it also says that there
 // were none if anything there could be taken for one.
@@ -23,10 +21,7 @@ func WithActors(trace []byte, actors []*Actor) []byte {
 	}
 	marks := []*PlannedHold{{Mode: ActedBy}}
 	for _, actor := range actors {
-		key := actor.Member + "/" + actor.Name + "/" + hex.EncodeToString(actor.PublicKey) + "/" + actor.Authority.Text() + "/"
-		if actor.BesideMember {
-			key += besideMember
-		}
+		key := actor.Member + "/" + actor.Name + "/" + hex.EncodeToString(actor.PublicKey)
 		marks = append(marks, &PlannedHold{Mode: ActedBy, Key: key})
 	}
 	first, _ := (&Trace{Spans: []*Span{{Holds: marks}}}).MarshalVT() // That never fails.
@@ -37,11 +32,9 @@ func WithActors(trace []byte, actors []*Actor) []byte {
 func (o *Outcome) Actors() (actors []*Actor) {
 	marks, _ := cutActors(o.GetTrace())
 	for _, mark := range marks {
-		if parts := strings.Split(mark.Key, "/"); len(parts) == 5 {
+		if parts := strings.Split(mark.Key, "/"); len(parts) == 3 {
 			key, _ := hex.DecodeString(parts[2]) // The root has written it.
-			actors = append(actors, &Actor{
-				Member: parts[0], Name: parts[1], PublicKey: key, Authority: parseAuthority(parts[3]), BesideMember: parts[4] == besideMember,
-			})
+			actors = append(actors, &Actor{Member: parts[0], Name: parts[1], PublicKey: key})
 		}
 	}
 	return actors

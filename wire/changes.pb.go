@@ -153,9 +153,7 @@ type DealPart struct {
 	// The root's batch that brought the commit, on any other ledger.
 	Batch uint64 `protobuf:"varint,13,opt,name=batch,proto3" json:"batch,omitempty"`
 	// No other ledger took part.
-	Local bool `protobuf:"varint,14,opt,name=local,proto3" json:"local,omitempty"`
-	// The delegates that signed. They are shown with the method.
-	Actors        []*Actor `protobuf:"bytes,50,rep,name=actors,proto3" json:"actors,omitempty"`
+	Local         bool `protobuf:"varint,14,opt,name=local,proto3" json:"local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,13 +291,6 @@ func (x *DealPart) GetLocal() bool {
 		return x.Local
 	}
 	return false
-}
-
-func (x *DealPart) GetActors() []*Actor {
-	if x != nil {
-		return x.Actors
-	}
-	return nil
 }
 
 type RecordChange struct {
@@ -590,7 +581,7 @@ var File_calltree_v1_changes_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/changes.proto\x12\vcalltree.v1\x1a\x1acalltree/v1/delegate.proto\"\x9c\x02\n" +
+	"\x19calltree/v1/changes.proto\x12\vcalltree.v1\"\x9c\x02\n" +
 	"\fChangedBlock\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x12\n" +
@@ -599,7 +590,7 @@ const file_calltree_v1_changes_proto_rawDesc = "" +
 	"\x05deals\x18\x05 \x03(\v2\x15.calltree.v1.DealPartR\x05deals\x126\n" +
 	"\bbalances\x18\x06 \x03(\v2\x1a.calltree.v1.BalanceChangeR\bbalances\x12\x1a\n" +
 	"\bunjudged\x18\a \x01(\bR\bunjudged\x122\n" +
-	"\astreams\x18\b \x03(\v2\x18.calltree.v1.StreamCountR\astreams\"\xed\x03\n" +
+	"\astreams\x18\b \x03(\v2\x18.calltree.v1.StreamCountR\astreams\"\xc7\x03\n" +
 	"\bDealPart\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x1c\n" +
@@ -616,8 +607,7 @@ const file_calltree_v1_changes_proto_rawDesc = "" +
 	"\bpostings\x18\v \x03(\v2\x1a.calltree.v1.BalanceChangeR\bpostings\x12.\n" +
 	"\x06events\x18\f \x03(\v2\x16.calltree.v1.DealEventR\x06events\x12\x14\n" +
 	"\x05batch\x18\r \x01(\x04R\x05batch\x12\x14\n" +
-	"\x05local\x18\x0e \x01(\bR\x05local\x12*\n" +
-	"\x06actors\x182 \x03(\v2\x12.calltree.v1.ActorR\x06actors\"O\n" +
+	"\x05local\x18\x0e \x01(\bR\x05localJ\x04\b2\x103\"O\n" +
 	"\fRecordChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x12\x19\n" +
@@ -659,7 +649,6 @@ var file_calltree_v1_changes_proto_goTypes = []any{
 	(*BalanceChange)(nil), // 3: calltree.v1.BalanceChange
 	(*DealEvent)(nil),     // 4: calltree.v1.DealEvent
 	(*StreamCount)(nil),   // 5: calltree.v1.StreamCount
-	(*Actor)(nil),         // 6: calltree.v1.Actor
 }
 var file_calltree_v1_changes_proto_depIdxs = []int32{
 	1, // 0: calltree.v1.ChangedBlock.deals:type_name -> calltree.v1.DealPart
@@ -668,12 +657,11 @@ var file_calltree_v1_changes_proto_depIdxs = []int32{
 	2, // 3: calltree.v1.DealPart.records:type_name -> calltree.v1.RecordChange
 	3, // 4: calltree.v1.DealPart.postings:type_name -> calltree.v1.BalanceChange
 	4, // 5: calltree.v1.DealPart.events:type_name -> calltree.v1.DealEvent
-	6, // 6: calltree.v1.DealPart.actors:type_name -> calltree.v1.Actor
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_changes_proto_init() }
@@ -681,7 +669,6 @@ func file_calltree_v1_changes_proto_init() {
 	if File_calltree_v1_changes_proto != nil {
 		return
 	}
-	file_calltree_v1_delegate_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

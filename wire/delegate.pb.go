@@ -39,8 +39,7 @@ type Delegate struct {
 	// Derived from the digest of the ledger's latest cut when it was granted or confirmed. After any other cut it is suspended.
 	Branch uint64 `protobuf:"fixed64,7,opt,name=branch,proto3" json:"branch,omitempty"`
 	// The member's key that granted it, with which it ends. The ledger sets this.
-	GrantedBy     []byte     `protobuf:"bytes,8,opt,name=granted_by,json=grantedBy,proto3" json:"granted_by,omitempty"`
-	Authority     *Authority `protobuf:"bytes,9,opt,name=authority,proto3" json:"authority,omitempty"`
+	GrantedBy     []byte `protobuf:"bytes,8,opt,name=granted_by,json=grantedBy,proto3" json:"granted_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,120 +130,6 @@ func (x *Delegate) GetGrantedBy() []byte {
 	return nil
 }
 
-func (x *Delegate) GetAuthority() *Authority {
-	if x != nil {
-		return x.Authority
-	}
-	return nil
-}
-
-// Authority is what a member tells contracts about one of its keys. Only they give it a meaning.
-type Authority struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Both lists are sorted by name, and have none twice.
-	Roles         []string          `protobuf:"bytes,1,rep,name=roles,proto3" json:"roles,omitempty"`
-	Limits        []*AuthorityLimit `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Authority) Reset() {
-	*x = Authority{}
-	mi := &file_calltree_v1_delegate_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Authority) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Authority) ProtoMessage() {}
-
-func (x *Authority) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_delegate_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Authority.ProtoReflect.Descriptor instead.
-func (*Authority) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_delegate_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Authority) GetRoles() []string {
-	if x != nil {
-		return x.Roles
-	}
-	return nil
-}
-
-func (x *Authority) GetLimits() []*AuthorityLimit {
-	if x != nil {
-		return x.Limits
-	}
-	return nil
-}
-
-// AuthorityLimit is the most of something that a key may agree to in one call.
-type AuthorityLimit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Most          int64                  `protobuf:"varint,2,opt,name=most,proto3" json:"most,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AuthorityLimit) Reset() {
-	*x = AuthorityLimit{}
-	mi := &file_calltree_v1_delegate_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AuthorityLimit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AuthorityLimit) ProtoMessage() {}
-
-func (x *AuthorityLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_delegate_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AuthorityLimit.ProtoReflect.Descriptor instead.
-func (*AuthorityLimit) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_delegate_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *AuthorityLimit) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *AuthorityLimit) GetMost() int64 {
-	if x != nil {
-		return x.Most
-	}
-	return 0
-}
-
 // DelegateQuery changes or lists the delegates of the query's signer. Repeating it changes nothing more.
 type DelegateQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -261,7 +146,7 @@ type DelegateQuery struct {
 
 func (x *DelegateQuery) Reset() {
 	*x = DelegateQuery{}
-	mi := &file_calltree_v1_delegate_proto_msgTypes[3]
+	mi := &file_calltree_v1_delegate_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +158,7 @@ func (x *DelegateQuery) String() string {
 func (*DelegateQuery) ProtoMessage() {}
 
 func (x *DelegateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_delegate_proto_msgTypes[3]
+	mi := &file_calltree_v1_delegate_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +171,7 @@ func (x *DelegateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegateQuery.ProtoReflect.Descriptor instead.
 func (*DelegateQuery) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_delegate_proto_rawDescGZIP(), []int{3}
+	return file_calltree_v1_delegate_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *DelegateQuery) GetAction() isDelegateQuery_Action {
@@ -374,7 +259,7 @@ type SoughtDelegate struct {
 
 func (x *SoughtDelegate) Reset() {
 	*x = SoughtDelegate{}
-	mi := &file_calltree_v1_delegate_proto_msgTypes[4]
+	mi := &file_calltree_v1_delegate_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +271,7 @@ func (x *SoughtDelegate) String() string {
 func (*SoughtDelegate) ProtoMessage() {}
 
 func (x *SoughtDelegate) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_delegate_proto_msgTypes[4]
+	mi := &file_calltree_v1_delegate_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +284,7 @@ func (x *SoughtDelegate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SoughtDelegate.ProtoReflect.Descriptor instead.
 func (*SoughtDelegate) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_delegate_proto_rawDescGZIP(), []int{4}
+	return file_calltree_v1_delegate_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SoughtDelegate) GetName() string {
@@ -428,7 +313,7 @@ type DelegatePage struct {
 
 func (x *DelegatePage) Reset() {
 	*x = DelegatePage{}
-	mi := &file_calltree_v1_delegate_proto_msgTypes[5]
+	mi := &file_calltree_v1_delegate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +325,7 @@ func (x *DelegatePage) String() string {
 func (*DelegatePage) ProtoMessage() {}
 
 func (x *DelegatePage) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_delegate_proto_msgTypes[5]
+	mi := &file_calltree_v1_delegate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +338,7 @@ func (x *DelegatePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegatePage.ProtoReflect.Descriptor instead.
 func (*DelegatePage) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_delegate_proto_rawDescGZIP(), []int{5}
+	return file_calltree_v1_delegate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DelegatePage) GetDelegates() []*Delegate {
@@ -472,21 +357,17 @@ func (x *DelegatePage) GetRevoked() bool {
 
 // Actor is a delegate that has signed a call for its member.
 type Actor struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Member    string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	PublicKey []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	// As in its grant.
-	Authority *Authority `protobuf:"bytes,4,opt,name=authority,proto3" json:"authority,omitempty"`
-	// The member's own key has signed too.
-	BesideMember  bool `protobuf:"varint,5,opt,name=beside_member,json=besideMember,proto3" json:"beside_member,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	PublicKey     []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_calltree_v1_delegate_proto_msgTypes[6]
+	mi := &file_calltree_v1_delegate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +379,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_delegate_proto_msgTypes[6]
+	mi := &file_calltree_v1_delegate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +392,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_delegate_proto_rawDescGZIP(), []int{6}
+	return file_calltree_v1_delegate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Actor) GetMember() string {
@@ -535,25 +416,11 @@ func (x *Actor) GetPublicKey() []byte {
 	return nil
 }
 
-func (x *Actor) GetAuthority() *Authority {
-	if x != nil {
-		return x.Authority
-	}
-	return nil
-}
-
-func (x *Actor) GetBesideMember() bool {
-	if x != nil {
-		return x.BesideMember
-	}
-	return false
-}
-
 var File_calltree_v1_delegate_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_delegate_proto_rawDesc = "" +
 	"\n" +
-	"\x1acalltree/v1/delegate.proto\x12\vcalltree.v1\"\x91\x02\n" +
+	"\x1acalltree/v1/delegate.proto\x12\vcalltree.v1\"\xe1\x01\n" +
 	"\bDelegate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -565,14 +432,8 @@ const file_calltree_v1_delegate_proto_rawDesc = "" +
 	"\x06paired\x18\x06 \x01(\bR\x06paired\x12\x16\n" +
 	"\x06branch\x18\a \x01(\x06R\x06branch\x12\x1d\n" +
 	"\n" +
-	"granted_by\x18\b \x01(\fR\tgrantedBy\x124\n" +
-	"\tauthority\x18\t \x01(\v2\x16.calltree.v1.AuthorityR\tauthority\"V\n" +
-	"\tAuthority\x12\x14\n" +
-	"\x05roles\x18\x01 \x03(\tR\x05roles\x123\n" +
-	"\x06limits\x18\x02 \x03(\v2\x1b.calltree.v1.AuthorityLimitR\x06limits\"8\n" +
-	"\x0eAuthorityLimit\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04most\x18\x02 \x01(\x03R\x04most\"\xa7\x01\n" +
+	"granted_by\x18\b \x01(\fR\tgrantedByJ\x04\b\t\x10\n" +
+	"\"\xa7\x01\n" +
 	"\rDelegateQuery\x12)\n" +
 	"\x03add\x18\x01 \x01(\v2\x15.calltree.v1.DelegateH\x00R\x03add\x12\x18\n" +
 	"\x06revoke\x18\x02 \x01(\fH\x00R\x06revoke\x12\x14\n" +
@@ -585,14 +446,12 @@ const file_calltree_v1_delegate_proto_rawDesc = "" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\"]\n" +
 	"\fDelegatePage\x123\n" +
 	"\tdelegates\x18\x01 \x03(\v2\x15.calltree.v1.DelegateR\tdelegates\x12\x18\n" +
-	"\arevoked\x18\x02 \x01(\bR\arevoked\"\xad\x01\n" +
+	"\arevoked\x18\x02 \x01(\bR\arevoked\"^\n" +
 	"\x05Actor\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x03 \x01(\fR\tpublicKey\x124\n" +
-	"\tauthority\x18\x04 \x01(\v2\x16.calltree.v1.AuthorityR\tauthority\x12#\n" +
-	"\rbeside_member\x18\x05 \x01(\bR\fbesideMemberB#Z!harbourline.example/calltree/wireb\x06proto3"
+	"public_key\x18\x03 \x01(\fR\tpublicKeyJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06B#Z!harbourline.example/calltree/wireb\x06proto3"
 
 var (
 	file_calltree_v1_delegate_proto_rawDescOnce sync.Once
@@ -606,28 +465,23 @@ func file_calltree_v1_delegate_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_delegate_proto_rawDescData
 }
 
-var file_calltree_v1_delegate_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_calltree_v1_delegate_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_calltree_v1_delegate_proto_goTypes = []any{
 	(*Delegate)(nil),       // 0: calltree.v1.Delegate
-	(*Authority)(nil),      // 1: calltree.v1.Authority
-	(*AuthorityLimit)(nil), // 2: calltree.v1.AuthorityLimit
-	(*DelegateQuery)(nil),  // 3: calltree.v1.DelegateQuery
-	(*SoughtDelegate)(nil), // 4: calltree.v1.SoughtDelegate
-	(*DelegatePage)(nil),   // 5: calltree.v1.DelegatePage
-	(*Actor)(nil),          // 6: calltree.v1.Actor
+	(*DelegateQuery)(nil),  // 1: calltree.v1.DelegateQuery
+	(*SoughtDelegate)(nil), // 2: calltree.v1.SoughtDelegate
+	(*DelegatePage)(nil),   // 3: calltree.v1.DelegatePage
+	(*Actor)(nil),          // 4: calltree.v1.Actor
 }
 var file_calltree_v1_delegate_proto_depIdxs = []int32{
-	1, // 0: calltree.v1.Delegate.authority:type_name -> calltree.v1.Authority
-	2, // 1: calltree.v1.Authority.limits:type_name -> calltree.v1.AuthorityLimit
-	0, // 2: calltree.v1.DelegateQuery.add:type_name -> calltree.v1.Delegate
-	4, // 3: calltree.v1.DelegateQuery.find:type_name -> calltree.v1.SoughtDelegate
-	0, // 4: calltree.v1.DelegatePage.delegates:type_name -> calltree.v1.Delegate
-	1, // 5: calltree.v1.Actor.authority:type_name -> calltree.v1.Authority
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0, // 0: calltree.v1.DelegateQuery.add:type_name -> calltree.v1.Delegate
+	2, // 1: calltree.v1.DelegateQuery.find:type_name -> calltree.v1.SoughtDelegate
+	0, // 2: calltree.v1.DelegatePage.delegates:type_name -> calltree.v1.Delegate
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_delegate_proto_init() }
@@ -635,7 +489,7 @@ func file_calltree_v1_delegate_proto_init() {
 	if File_calltree_v1_delegate_proto != nil {
 		return
 	}
-	file_calltree_v1_delegate_proto_msgTypes[3].OneofWrappers = []any{
+	file_calltree_v1_delegate_proto_msgTypes[1].OneofWrappers = []any{
 		(*DelegateQuery_Add)(nil),
 		(*DelegateQuery_Revoke)(nil),
 		(*DelegateQuery_List)(nil),
@@ -647,7 +501,7 @@ func file_calltree_v1_delegate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_delegate_proto_rawDesc), len(file_calltree_v1_delegate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

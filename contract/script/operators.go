@@ -168,8 +168,6 @@ func attributeNamed(name string) *attribute {
 	switch {
 	case logOperations()[name] != nil:
 		a.since = rule.NumberedLogs
-	case staffOperations()[name] != nil:
-		a.since = rule.Delegates
 	case portOperations()[name] != nil:
 		a.since = rule.Ports
 	case timerOperations()[name] != nil || timerProperties()[name] != nil:

@@ -50,7 +50,7 @@ def amend(ctx, issuer, number, revision, amount, days):
 def present(ctx, issuer, number, bill, invoice):
     """The beneficiary gives up the bill, and the credit keeps the reference of its invoice, which is a private document."""
     credit = fetch(ctx, issuer, number, "open")
-    ctx.require_role(credit["beneficiary"], "checker")
+    ctx.require_signer(credit["beneficiary"])
     if ctx.time_ms > credit["expires_ms"]:
         ctx.reject("lapsed", "the credit has expired")
     if not invoice.startswith("ctdoc1:"):

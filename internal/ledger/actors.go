@@ -11,7 +11,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
-	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -66,12 +65,8 @@ func (l *roster) noteSigner(t *ledgerpb.Tree, member string, signature *wire.Sig
 // checkActors returns why a tree may go no further here, if one of its delegates is not accepted.
 func (l *shared) checkActors(t *ledgerpb.Tree) *wire.Fault {
 	for _, actor := range t.Actors {
-		scope, err := l.keys().Scope(actor.Member, actor.PublicKey)
-		if err != nil {
+		if _, err := l.keys().Scope(actor.Member, actor.PublicKey); err != nil {
 			return l.refuseActors(reason.DelegateUnknown, actor.Member, actor.Name, l.name)
-		}
-		if own := scope.Delegate(); own.GetName() != actor.Name || own.GetAuthority().Text() != actor.Authority.Text() {
-			return l.refuseActors(reason.DelegateUnlike, actor.Member, actor.Name, l.name)
 		}
 	}
 	return nil
@@ -105,37 +100,14 @@ func (l *shared) actorsSee(call *request.Call, method string) bool {
 }
 
 func sameActor(a, b *wire.Actor) bool {
-	return a.Member == b.Member && a.Name == b.Name && bytes.Equal(a.PublicKey, b.PublicKey) &&
-		a.BesideMember == b.BesideMember && a.Authority.Text() == b.Authority.Text()
+	return a.Member == b.Member && a.Name == b.Name && bytes.Equal(a.PublicKey, b.PublicKey)
 }
 
 // ownActors copies the actors of another ledger's tree.
 func (p *presence) ownActors(lent []*wire.Actor) {
 	for _, actor := range lent {
 		own := &wire.Actor{Member: strings.Clone(actor.Member), Name: strings.Clone(actor.Name)}
-		own.PublicKey, own.BesideMember = bytes.Clone(actor.PublicKey), actor.BesideMember
-		if actor.Authority != nil {
-			own.Authority = decodeStored(encode(actor.Authority), &wire.Authority{})
-		}
+		own.PublicKey = bytes.Clone(actor.PublicKey)
 		p.Tree.Actors, p.BytesKept = append(p.Tree.Actors, own), p.BytesKept+uint32(2*hopBytes+own.SizeVT())
 	}
-}
-
-// Actors implements contract.Staffed.
-func (h *host) Actors() []*wire.Actor {
-	h.sawActors = true
-	actors := h.segment.presence.Tree.Actors
-	for _, actor := range actors {
-		h.Spend(operationSteps + actor.SizeVT()/bytesPerStep)
-	}
-	return actors
-}
-
-// sparingTheID makes a refusal of a contract's word that the keys which signed are not enough. Whoever has a call with two
-// signatures can send it with one, and a checker may be yet to sign.
-func (h *host) sparingTheID(fault *wire.Fault) *wire.Fault {
-	if !h.sawActors || fault.Code != contract.Unauthorized || !h.Follows(rule.Delegates) || h.segment.presence.Tree.Firing != nil {
-		return fault
-	}
-	return h.ledger.refuseActors(reason.BeyondAuthority, reason.Text(fault))
 }

@@ -178,8 +178,7 @@ func (s staff) isAnothers(key []byte) bool {
 
 func prolongs(grant, before *wire.Delegate) bool {
 	return grant.Name == before.Name && grant.Paired == before.Paired && grant.ExpiresMs >= before.ExpiresMs &&
-		slices.Equal(grant.Methods, before.Methods) && slices.Equal(grant.Reads, before.Reads) &&
-		proto.Equal(grant.Authority, before.Authority)
+		slices.Equal(grant.Methods, before.Methods) && slices.Equal(grant.Reads, before.Reads)
 }
 
 // revoke also notes a key that is not here, whose grant may be on its way.

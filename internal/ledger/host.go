@@ -34,8 +34,6 @@ type host struct {
 	inside bool
 	// over is set once the run has been unwound or has forwarded, so that a contract that recovers can do no more.
 	over bool
-	// sawActors is set once the run has asked which keys signed.
-	sawActors bool
 	ending
 }
 
@@ -279,13 +277,13 @@ func (h *host) Reject(code, words string) {
 		const mark = "..."
 		words = clip(words, limits.ReasonBytes-len(mark)) + mark
 	}
-	h.fail(h.sparingTheID(&wire.Fault{Code: code, Ledger: h.ledger.name, Reason: clip(words, limits.ReasonBytes)}))
+	h.fail(&wire.Fault{Code: code, Ledger: h.ledger.name, Reason: clip(words, limits.ReasonBytes)})
 }
 
 // RejectFor implements reason.Rejecter.
 func (h *host) RejectFor(code string, cause reason.Cause, details ...string) {
 	h.checkCode(code, string(cause))
-	h.fail(h.sparingTheID(h.ledger.faultOf(code, cause, details)))
+	h.fail(h.ledger.faultOf(code, cause, details))
 }
 
 // isContractsCode keeps for the ledger the codes that tell a client to retry, or that its id is taken.

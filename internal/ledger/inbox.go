@@ -133,8 +133,7 @@ func (l *inbox) sendDraft(member string, sent sharedDraft) *wire.Answer {
 	if fault != nil {
 		return &wire.Answer{Fault: fault}
 	}
-	draft, outcome := l.shown(kept, outcome)
-	page := &wire.InboxPage{Drafts: []*wire.SharedDraft{draft}}
+	page := &wire.InboxPage{Drafts: []*wire.SharedDraft{l.shown(kept, outcome)}}
 	return &wire.Answer{Inbox: page, Outcomes: []*wire.Outcome{outcome}}
 }
 
@@ -245,8 +244,7 @@ func (l *inbox) listDrafts(who asker, asked *wire.InboxListing) *wire.Answer {
 				outcome = unstarted(d.call, wire.Status_STATUS_UNKNOWN)
 				outcome.Fault = fault
 			}
-			d.SharedDraft, outcome = l.shown(d, outcome)
-			answer.Inbox.Drafts, answer.Outcomes = append(answer.Inbox.Drafts, d.SharedDraft), append(answer.Outcomes, outcome)
+			answer.Inbox.Drafts, answer.Outcomes = append(answer.Inbox.Drafts, l.shown(d, outcome)), append(answer.Outcomes, outcome)
 		}
 		room -= d.SizeVT() + outcome.SizeVT()
 		if room < 0 || n+1 == limits.InboxPageDrafts {

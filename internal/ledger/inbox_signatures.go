@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/reason"
@@ -13,9 +11,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// Each signer of a draft has one place, for one signature or two. Any key that signs after a delegate approves it. That delegate
-// is the maker, and the second of the place. It stays whoever approves, so that the receipt names it. Another signature gives way
-// only once its key has ended, or to a weightier key, so that a leader undoes nothing by ordering an old query again.
+// Each signer of a draft has one place, for a signature or for two by paired delegates. What is there gives way only once its key
+// has ended, or to a weightier key, so that a leader undoes nothing by ordering an old query again. The second of a place is its
+// maker: the key that signed first, and that another has approved. It stays whoever approves, so that the receipt names it.
 
 type weight int
 
@@ -69,9 +67,8 @@ func (l *inbox) addSignatures(call *request.Call, encoded []byte, kept, given []
 			}
 			good := l.stillGood(signer, call.Method, kept[i])
 			has, gets := l.weigh(signer, call.Method, good), l.weigh(signer, call.Method, offered)
-			isMaker := (has == ofPairedDelegate || has == ofDelegate) && gets != weightless ||
-				has != weightless && gets >= has && bytes.Equal(good.Signature, given[i].Second.GetSignature())
-			approves := isMaker && good.Second == nil && !bytes.Equal(good.PublicKey, offered.PublicKey)
+			isMaker := has == ofPairedDelegate || has != weightless && bytes.Equal(good.Signature, given[i].Second.GetSignature())
+			approves := isMaker && gets >= has && good.Second == nil && !bytes.Equal(good.PublicKey, offered.PublicKey)
 			if has != weightless && has >= gets && !approves {
 				continue
 			}
@@ -92,24 +89,17 @@ func (l *inbox) addSignatures(call *request.Call, encoded []byte, kept, given []
 }
 
 // shown takes from an open draft the signatures of keys that have ended, and marks those that lack their second, so that its
-// signers can see who must sign it yet. One key is enough for a rehearsal. If the draft has had no attempt, the outcome that
-// comes with it names the delegates that have signed so far.
-func (l *inbox) shown(d sharedDraft, outcome *wire.Outcome) (*wire.SharedDraft, *wire.Outcome) {
+// signers can see who must sign it yet. One key is enough for a rehearsal.
+func (l *inbox) shown(d sharedDraft, outcome *wire.Outcome) *wire.SharedDraft {
 	if request.Over(outcome) {
-		return d.SharedDraft, outcome
+		return d.SharedDraft
 	}
-	var actors []*wire.Actor
 	for i, signer := range d.call.Signers {
 		good := l.stillGood(signer, d.call.Method, d.Signatures[i])
 		if good.Second == nil && l.weigh(signer, d.call.Method, good) == ofPairedDelegate {
 			good.Second = &wire.Countersignature{}
 		}
 		d.Signatures[i], d.Rehearsal[i] = good, l.stillGood(signer, d.call.Method, d.Rehearsal[i]).First()
-		actors = l.keys().AppendActors(actors, signer, good)
 	}
-	if len(actors) > 0 && outcome.Status == wire.Status_STATUS_UNKNOWN {
-		outcome = proto.CloneOf(outcome)
-		outcome.Trace = wire.WithActors(nil, actors)
-	}
-	return d.SharedDraft, outcome
+	return d.SharedDraft
 }

@@ -5,7 +5,6 @@ import (
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
-	"harbourline.example/calltree/wire"
 )
 
 // sideRun is a host that changes and holds nothing, for a forecast. It gives up on a method that makes a call, uses a balance or
@@ -27,7 +26,6 @@ type facts interface {
 	ID() string
 	RawID() string
 	Signers() []string
-	Actors() []*wire.Actor
 	Caller() string
 	TimeMs() int64
 	Firing() (contract.Firing, bool)

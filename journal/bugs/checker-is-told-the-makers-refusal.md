@@ -11,4 +11,4 @@ one is not. The TypeScript SDK did not have the fault.
 
 **Fix.** Such a repeat of a first attempt is never taken for the submission's own, unless its id is new. The next attempt does not queue.
 
-**Test.** `TestARefusalOfOtherKeysIsNotTakenForThatOfAResentCall`.
+**Test.** It has been taken out with roles and limits, as have that refusal and this fix.

@@ -259,7 +259,7 @@ func (r *reader) join(leaf *wire.Leaf) {
 		root, _, _ := strings.Cut(outcome.Method, "/")
 		if place, found := r.byName[dealName{root, submitterOf(outcome.Signers), outcome.Id}]; found {
 			deal := r.deals[place][0].Deal
-			deal.Method, deal.Result, deal.Actors = outcome.Method, outcome.Result, outcome.Actors()
+			deal.Method, deal.Result = outcome.Method, outcome.Result
 		}
 	}
 }

@@ -69,8 +69,7 @@ func soundTree(t *ledgerpb.Tree) bool {
 }
 
 func soundActor(a *wire.Actor, t *ledgerpb.Tree) bool {
-	return slices.Contains(t.Signers, a.Member) && request.ValidName(a.Name) && len(a.PublicKey) <= identity.LongestKeyBytes &&
-		request.CheckAuthority(a.Authority) == nil
+	return slices.Contains(t.Signers, a.Member) && request.ValidName(a.Name) && len(a.PublicKey) <= identity.LongestKeyBytes
 }
 
 // soundSigner lets a contract sign only its own ledger's firings, and nobody else sign those.

@@ -44,8 +44,6 @@ type Sender struct {
 
 	// foresees is set in a run that pays nothing, and must still give the outcomes of lines whose ids have been used.
 	foresees bool
-	// approved has the drafts of a file under four eyes, by id.
-	approved map[string]*client.Draft
 	// began has the roots' heights, if they have been asked for already.
 	began map[string]uint64
 }
@@ -253,7 +251,7 @@ func (s Sender) callOf(line *Line) client.Call {
 	for _, name := range line.Signers {
 		call.Signers = append(call.Signers, s.Keys[name])
 	}
-	return s.withApproval(call)
+	return call
 }
 
 // bars reports whether the member has said that a line was rejected before a cut. The client then does not sign it.

@@ -52,12 +52,10 @@ func (n namedKey) key(r *request) []byte {
 func (g *gateway) addDelegate(r *request) (any, error) {
 	var asked struct {
 		namedKey  `json:",inline"`
-		Methods   []string         `json:"methods"`
-		Reads     []string         `json:"reads"`
-		ExpiresMs int64            `json:"expires_ms"`
-		Paired    bool             `json:"paired"`
-		Roles     []string         `json:"roles"`
-		Limits    map[string]int64 `json:"limits"`
+		Methods   []string `json:"methods"`
+		Reads     []string `json:"reads"`
+		ExpiresMs int64    `json:"expires_ms"`
+		Paired    bool     `json:"paired"`
 	}
 	r.decode(&asked)
 	of, key := g.staffOf(r), asked.key(r)
@@ -66,7 +64,7 @@ func (g *gateway) addDelegate(r *request) (any, error) {
 	}
 	return changed(of.Add(r.ctx, client.Delegate{
 		Name: asked.Name, PublicKey: key, Methods: asked.Methods, Reads: asked.Reads, Expires: time.UnixMilli(asked.ExpiresMs),
-		Paired: asked.Paired, Roles: asked.Roles, Limits: asked.Limits,
+		Paired: asked.Paired,
 	}))
 }
 

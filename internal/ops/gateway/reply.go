@@ -50,8 +50,6 @@ func answer(w http.ResponseWriter, body any, err error) {
 	}
 	status := http.StatusBadRequest
 	switch kind := failure.Kind; {
-	case errors.Is(kind, client.ErrRefused) && failure.Code == client.CodeBeyondAuthority:
-		status = http.StatusForbidden
 	case errors.Is(kind, client.ErrRefused):
 		status = http.StatusServiceUnavailable
 		w.Header().Set("Retry-After", strconv.Itoa(int(failure.RetryAfter/time.Second)+1))

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/validator/lobby"
 )
 
@@ -53,16 +54,16 @@ func NewServer(config Config, errorLog *log.Logger) *http.Server {
 	return server
 }
 
-// admit fails unless a request has a good token. If it has, its connection may stay. Otherwise that ends with the answer.
-func (g *gateway) admit(w http.ResponseWriter, r *http.Request) (caller, error) {
-	who, err := g.callerOf(r)
-	if err != nil {
+// admit reports whether a request has a token. If it has, its connection may stay. Otherwise that ends with the answer.
+func (g *gateway) admit(w http.ResponseWriter, r *http.Request) (client.Signer, bool) {
+	signer, found := g.signerOf(r)
+	if !found {
 		w.Header().Set("Connection", "close")
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(strangerTime)) // Only a closed connection fails.
-		return who, err
+		return signer, false
 	}
 	if conn, ok := r.Context().Value(connKey{}).(*lobby.Conn); ok {
 		conn.Admit()
 	}
-	return who, nil
+	return signer, true
 }

@@ -72,7 +72,6 @@ func TestOutsideEveryColumnArrivesAsItWas(t *testing.T) {
 	full := client.Deal{
 		Index: 3, Submitter: "alice", ID: "d1", Signers: []string{"alice", "bob"}, Method: "bank.pay",
 		Args: []byte("[1]"), Result: []byte("null"),
-		Actors:   []*wire.Actor{{Name: "ann", Authority: wire.NewAuthority([]string{"maker"}, nil)}},
 		Records:  []client.RecordChange{{Key: "cash/bank/é", JSON: []byte("true")}},
 		Postings: []client.BalanceChange{{Key: "cash/bank/a", Amount: -5, Balance: 1 << 62}},
 		Events:   []client.DealEvent{{Name: "bare"}, {Contract: "bank", Name: "paid", Data: []byte("7")}},
@@ -82,9 +81,8 @@ func TestOutsideEveryColumnArrivesAsItWas(t *testing.T) {
 	}
 	const deal, at = "ab000000-0000-0000-0000-00000000000", `"2031-02-03 04:05:06.007+00"`
 	const place = "(" + deal + "1,cash,1,3," + at
-	ts.expect("TABLE deals", "("+deal+`1,cash,alice,d1,"{alice,bob}",bank.pay,[1],null,cash,1,`+at+
-		`,"[{""name"": ""ann"", ""roles"": [""maker""], ""member"": """", ""public_key"": """"}]") `+
-		"("+deal+"2,cash,,,,,,,cash,2,"+at+",)")
+	ts.expect("TABLE deals", "("+deal+`1,cash,alice,d1,"{alice,bob}",bank.pay,[1],null,cash,1,`+at+") "+
+		"("+deal+"2,cash,,,,,,,cash,2,"+at+")")
 	ts.expect("TABLE events", place+`,0,"",bare,) `+place+",1,bank,paid,7)")
 	ts.expect("TABLE postings", place+",cash/bank/a,-5,4611686018427387904)")
 	ts.expect("TABLE records", "(cash/bank/é,true,1,"+deal+"1)")

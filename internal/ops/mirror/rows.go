@@ -1,14 +1,12 @@
 package mirror
 
 import (
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/ops/view"
 )
 
 // rowSets returns what is to be stored, table by table.
@@ -106,32 +104,27 @@ const moveDeals = `WITH moved AS (DELETE FROM ONLY %s WHERE deal = ANY($1::uuid[
 const insertDeals = `INSERT INTO %s AS deals
 	SELECT unnest($1::uuid[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]),
 		string_to_array(unnest($5::text[]), ' '), unnest($6::text[]), unnest($7::text[])::jsonb, unnest($8::text[])::jsonb,
-		unnest($9::text[]), unnest($10::bigint[]), unnest($11::timestamptz[]), unnest($12::text[])::jsonb
+		unnest($9::text[]), unnest($10::bigint[]), unnest($11::timestamptz[])
 	ON CONFLICT (deal) DO UPDATE SET submitter = coalesce(deals.submitter, excluded.submitter), id = coalesce(deals.id, excluded.id),
-		(signers, method, args, result, ledger, height, time, actors) = (coalesce(excluded.signers, deals.signers),
-			excluded.method, excluded.args, excluded.result, excluded.ledger, excluded.height, excluded.time, excluded.actors)
+		(signers, method, args, result, ledger, height, time) = (coalesce(excluded.signers, deals.signers),
+			excluded.method, excluded.args, excluded.result, excluded.ledger, excluded.height, excluded.time)
 	WHERE excluded.ledger = excluded.root`
 
 func (s *script) deals(on shelf, deals []*part) {
-	var references, roots, submitters, ids, signers, methods, args, results, ledgers, heights, times, actors fields
+	var references, roots, submitters, ids, signers, methods, args, results, ledgers, heights, times fields
 	for _, p := range deals {
 		references, roots, ledgers = references.uuid(p.Reference), roots.text(p.Root), ledgers.text(p.Ledger)
 		submitters, ids = submitters.textOrNull(p.Submitter), ids.textOrNull(p.ID)
 		signers, methods = signers.textOrNull(strings.Join(p.Signers, " ")), methods.textOrNull(p.Method)
 		args, results = args.json(p.Args), results.json(p.Result)
 		heights, times = heights.bigint(int64(p.Height)), times.time(p.TimeMs)
-		var delegates []byte
-		if len(p.Actors) > 0 {
-			delegates, _ = json.Marshal(view.OfActors(p.Actors)) // They are only names and numbers.
-		}
-		actors = actors.json(delegates)
 	}
 	if n := len(deals); n > 0 {
 		s.add(fmt.Sprintf(moveDeals, (!on).of("deals"), on.of("deals")), references.array(uuids, n))
 		s.add(fmt.Sprintf(insertDeals, on.of("deals")),
 			references.array(uuids, n), roots.array(texts, n), submitters.array(texts, n), ids.array(texts, n),
 			signers.array(texts, n), methods.array(texts, n), args.array(texts, n), results.array(texts, n),
-			ledgers.array(texts, n), heights.array(bigints, n), times.array(timestamps, n), actors.array(texts, n))
+			ledgers.array(texts, n), heights.array(bigints, n), times.array(timestamps, n))
 	}
 }
 

@@ -30,8 +30,7 @@ CREATE TABLE deals (
     result    jsonb,
     ledger    text NOT NULL,
     height    bigint NOT NULL,
-    time      timestamptz NOT NULL,
-    actors    jsonb
+    time      timestamptz NOT NULL
 );
 CREATE INDEX ON deals (id) WHERE id IS NOT NULL;
 

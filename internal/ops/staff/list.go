@@ -14,14 +14,12 @@ import (
 
 // Listed is a delegate, with the ledgers that have it so.
 type Listed struct {
-	Name      string           `json:"name"`
-	PublicKey string           `json:"public_key"`
-	Methods   []string         `json:"methods"`
-	Reads     []string         `json:"reads"`
-	ExpiresMs int64            `json:"expires_ms"`
-	Paired    bool             `json:"paired"`
-	Roles     []string         `json:"roles,omitempty"`
-	Limits    map[string]int64 `json:"limits,omitempty"`
+	Name      string   `json:"name"`
+	PublicKey string   `json:"public_key"`
+	Methods   []string `json:"methods"`
+	Reads     []string `json:"reads"`
+	ExpiresMs int64    `json:"expires_ms"`
+	Paired    bool     `json:"paired"`
 	// State is active, expired or suspended.
 	State   string   `json:"state"`
 	Ledgers []string `json:"ledgers"`
@@ -31,7 +29,6 @@ func listed(d client.Delegate) *Listed {
 	row := &Listed{
 		Name: d.Name, PublicKey: hex.EncodeToString(d.PublicKey), ExpiresMs: d.Expires.UnixMilli(), Paired: d.Paired,
 		Methods: append([]string{}, d.Methods...), Reads: append([]string{}, d.Reads...), State: "active",
-		Roles: d.Roles, Limits: d.Limits,
 	}
 	if d.Suspended {
 		row.State = "suspended"

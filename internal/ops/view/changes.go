@@ -23,7 +23,6 @@ type Deal struct {
 	Submitter string          `json:"submitter,omitempty"`
 	ID        string          `json:"id,omitempty"`
 	Signers   []string        `json:"signers,omitempty"`
-	Actors    []Actor         `json:"actors,omitempty"`
 	Method    string          `json:"method,omitempty"`
 	Args      json.RawMessage `json:"args,omitempty"`
 	Result    json.RawMessage `json:"result,omitempty"`
@@ -77,7 +76,7 @@ func OfChanges(block *client.ChangedBlock) ChangedBlock {
 func ofDeal(deal *client.Deal) Deal {
 	shown := Deal{
 		Reference: deal.Reference, Root: deal.Root, Submitter: deal.Submitter, ID: deal.ID, Signers: deal.Signers, Method: deal.Method,
-		Args: deal.Args, Result: deal.Result, Ledgers: deal.Ledgers, Actors: OfActors(deal.Actors),
+		Args: deal.Args, Result: deal.Result, Ledgers: deal.Ledgers,
 	}
 	for _, r := range deal.Records {
 		shown.Records = append(shown.Records, RecordChange{r.Key, r.JSON, r.JSON == nil})

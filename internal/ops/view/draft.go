@@ -98,8 +98,6 @@ type SharedDraft struct {
 	Draft
 	Sender string `json:"sender"`
 	SentMs int64  `json:"sent_ms"`
-	// Actors are the delegates that have signed so far, or its last attempt.
-	Actors []Actor `json:"actors,omitempty"`
 	// State is as StateOf gives it.
 	State string `json:"state"`
 	// Outcome is there once the draft has been submitted or withdrawn.
@@ -110,7 +108,6 @@ type SharedDraft struct {
 func OfSharedDraft(shared *client.SharedDraft) (SharedDraft, error) {
 	draft, err := OfDraft(shared.Draft)
 	view := SharedDraft{Draft: draft, Sender: shared.Sender, SentMs: shared.Sent.UnixMilli(), State: StateOf(shared)}
-	view.Actors = OfActors(shared.Outcome.Actors())
 	if outcome := shared.Outcome; outcome.Status != wire.Status_STATUS_UNKNOWN {
 		view.Outcome = new(OfOutcome(draft.ID, outcome, outcome.Err()))
 	}

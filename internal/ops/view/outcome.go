@@ -3,6 +3,7 @@ package view
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"strings"
@@ -83,6 +84,13 @@ type Outcome struct {
 	Certified *client.Outcome `json:"-"`
 }
 
+// Actor is a delegate that has signed a call.
+type Actor struct {
+	Member    string `json:"member"`
+	Name      string `json:"name"`
+	PublicKey string `json:"public_key"`
+}
+
 // Standing is what became of another call.
 type Standing struct {
 	Outcome   string   `json:"outcome"`
@@ -154,7 +162,9 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 	if outcome.Attempt == 0 && len(outcome.Intent) > 0 { // It answers a question about a draft, which anyone can make up.
 		view.Signers, view.Named = nil, outcome.Signers
 	}
-	view.Actors = OfActors(outcome.Actors())
+	for _, actor := range outcome.Actors() {
+		view.Actors = append(view.Actors, Actor{actor.Member, actor.Name, hex.EncodeToString(actor.PublicKey)})
+	}
 	view.Result, view.Applied, view.DroppedBy = outcome.Result, outcome.Applied, outcome.DroppedBy
 	view.Unapplied, view.Timer = unheardOf(outcome), ofFiring(outcome.Firing)
 	view.Height, view.StartedMs, view.DecidedMs = outcome.Height, outcome.StartedMs, outcome.DecidedMs

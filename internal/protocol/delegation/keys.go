@@ -56,15 +56,14 @@ func (k Keys) Scope(member string, key []byte) (Scope, error) {
 // Consent returns why a signature, if it is genuine, does not bind a member to a call.
 func (k Keys) Consent(member string, call *wire.Call, signature *wire.Signature) error {
 	scope, err := k.Signer(member, call.Method, signature.GetPublicKey())
-	marks := scope.isMark(call.Method) && call.ContractVersion == request.MarkVersion // One key could use up an id anyway.
-	if err != nil && marks && scope.callsHere() {
-		err = nil
+	if err != nil && scope.isMark(call.Method) && call.ContractVersion == request.MarkVersion && scope.callsHere() {
+		err = nil // It could use up an id anyway.
 	}
 	switch {
 	case err != nil:
 	case signature.Second != nil:
 		_, err = k.Signer(member, call.Method, signature.Second.PublicKey)
-	case scope.grant.GetPaired() && !call.DryRun && !marks:
+	case scope.grant.GetPaired() && !call.DryRun:
 		err = ScopeError{fmt.Errorf("a call by %s/%s needs a second key: prepare a draft, and have a colleague sign it too",
 			member, scope.grant.Name)}
 	}
@@ -91,14 +90,10 @@ func (k Keys) Signer(member, method string, key []byte) (Scope, error) {
 
 // AppendActors appends the delegates that have made a signature to which Consent has agreed.
 func (k Keys) AppendActors(actors []*wire.Actor, member string, signature *wire.Signature) []*wire.Actor {
-	own, keys := k.Members[member], [][]byte{signature.PublicKey, signature.Second.GetPublicKey()}
-	for n, key := range keys {
-		if place := Index(k.Delegates[member], key); place >= 0 && !own.HasKey(key) {
-			grant, other := k.Delegates[member][place], keys[1-n]
-			actors = append(actors, &wire.Actor{
-				Member: own.Name, Name: grant.Name, PublicKey: grant.PublicKey, Authority: grant.Authority,
-				BesideMember: len(other) > 0 && own.HasKey(other),
-			})
+	for _, key := range [][]byte{signature.PublicKey, signature.Second.GetPublicKey()} {
+		if place := Index(k.Delegates[member], key); place >= 0 && !k.Members[member].HasKey(key) {
+			grant := k.Delegates[member][place]
+			actors = append(actors, &wire.Actor{Member: k.Members[member].Name, Name: grant.Name, PublicKey: grant.PublicKey})
 		}
 	}
 	return actors

@@ -6,8 +6,6 @@ const (
 	Delegates = 256
 	// DelegateBytes bounds the encoding of one, which is mostly its methods and prefixes.
 	DelegateBytes = 4 << 10
-	// Authorities is how many roles one may have, and how many limits.
-	Authorities = 16
 	// DelegateChanges is how many one member may add, revoke or look for in a block.
 	DelegateChanges = 16
 )

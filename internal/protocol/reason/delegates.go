@@ -3,9 +3,7 @@ package reason
 // Causes about the keys of a member's staff and programs.
 var (
 	DelegateUnknown = define("delegate_unknown", "the key of %s/%s is revoked, expired, suspended or not yet added on ledger %s")
-	DelegateUnlike  = define("delegate_unlike", "the key of %s/%s has another name, roles or limits on ledger %s")
 	NoDelegates     = define("no_delegates", "ledger %s is not known to be in format 7, so only members' own keys can sign for it")
-	BeyondAuthority = define("beyond_authority", "%s; the id is not used up, so other keys can still sign the call")
 	DelegateEnded   = define("delegate_ended", "the key is no longer a delegate of %s")
 	OutOfScope      = define("out_of_scope", "the key of %s/%s does not cover %s")
 	DelegateRevoked = define("delegate_revoked", "%s has revoked that key, and cannot add it again: make a new one")

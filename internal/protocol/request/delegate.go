@@ -2,7 +2,6 @@ package request
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -77,30 +76,7 @@ func checkDelegate(d *wire.Delegate) error {
 			return fmt.Errorf("%.200q is a prefix already, so leave out its star", prefix)
 		}
 	}
-	return errors.Join(CheckName("delegate", d.Name), identity.CheckKey(d.PublicKey), CheckAuthority(d.Authority))
-}
-
-// CheckAuthority refuses roles and limits that wire.NewAuthority would not make, or that have unfit names.
-func CheckAuthority(a *wire.Authority) error {
-	if a == nil {
-		return nil
-	}
-	if max(len(a.Roles), len(a.Limits)) > limits.Authorities {
-		return fmt.Errorf("a delegate may have %d roles, and as many limits", limits.Authorities)
-	}
-	var err error
-	for _, role := range a.Roles {
-		err = cmp.Or(err, CheckName("role", role))
-	}
-	for _, limit := range a.Limits {
-		if err = cmp.Or(err, CheckName("limit", limit.Name)); err == nil && limit.Most < 0 {
-			err = fmt.Errorf("the limit %s is below zero", limit.Name)
-		}
-	}
-	if tidy := wire.NewAuthority(a.Roles, a.LimitsByName()); err == nil && (tidy == nil || tidy.Text() != a.Text()) {
-		err = errors.New("a delegate's roles and limits must be in order, with none twice")
-	}
-	return err
+	return errors.Join(CheckName("delegate", d.Name), identity.CheckKey(d.PublicKey))
 }
 
 // ManagesDelegates reports whether a query is one that only a member's own key may sign.

@@ -47,7 +47,6 @@ func (w *world) scheduleStaff() {
 			for shift := range int64(shifts) {
 				clerk, beginsMs := clerkOf(member, shift), shift*w.shiftMs()
 				grant := &wire.Delegate{Methods: []string{n.Name + "/" + contractName + ".*"}, ExpiresMs: w.nowMs + 100*yearMs}
-				grant.Authority = clerksAuthority()
 				add := func() { n.changeStaff(member, clerk, testbed.Adding(clerk, grant)) }
 				w.after(max(beginsMs-w.between(-w.shiftMs()/4, w.shiftMs()), 0), add)
 				w.after(beginsMs+w.between(0, 2*w.shiftMs()), func() { n.changeStaff(member, clerk, testbed.Revoking(clerk)) })
@@ -131,8 +130,4 @@ func (s *staff) checkOutcome(root *node, outcome *wire.Outcome) {
 		(!s.added[p] || s.revoked[p] || slices.Contains(s.unwelcome[w.byID[outcome.Id].attemptAt(outcome.StartedMs)], clerk)) {
 		w.violate(Revocation, "%s committed under the key of %s, which one of its ledgers did not accept", outcome.Id, clerk)
 	}
-}
-
-func clerksAuthority() *wire.Authority {
-	return wire.NewAuthority([]string{"maker"}, map[string]int64{"USD": 50})
 }

@@ -97,9 +97,8 @@ func (r *rogue) callUnderAnotherTree(call *ledgerpb.Call) {
 	case choice < 40:
 		call.Tree.DryRun = !call.Tree.DryRun
 	case choice < 50:
-		actor := &wire.Actor{Member: members[0], Name: "0", PublicKey: testbed.KeyOf(clerkOf(members[0], 0))}
-		call.Tree.Actors, actor.Authority = []*wire.Actor{actor}, clerksAuthority()
-		r.Mutate(actor)
+		call.Tree.Actors = []*wire.Actor{{Member: members[0], Name: "0", PublicKey: testbed.KeyOf(clerkOf(members[0], 0))}}
+		r.Mutate(call.Tree.Actors[0])
 	case choice < 65:
 		call.Tree.Firing = &wire.Firing{Name: "made-up", DueMs: call.Tree.StartedMs}
 		r.Mutate(call.Tree.Firing)

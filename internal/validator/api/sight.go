@@ -118,7 +118,7 @@ func (s *sight) partOf(piece *changelog.Piece) *wire.DealPart {
 		part.Submitter, part.Id = deal.Submitter, deal.Id
 	}
 	if signed {
-		part.Signers, part.Ledgers, part.Actors = deal.Signers, deal.Ledgers, deal.Actors
+		part.Signers, part.Ledgers = deal.Signers, deal.Ledgers
 		part.Method, part.Args, part.Result = deal.Method, deal.Args, deal.Result
 	}
 	return part

@@ -1,9 +1,8 @@
-import { actorOf } from "./actor.js";
 import type { Moment } from "./cursor.js";
 import { hex } from "./format.js";
 import type * as wire from "./gen/calltree/v1/changes_pb.js";
 import { decodeJson } from "./json.js";
-import type { Actor, Json } from "./results.js";
+import type { Json } from "./results.js";
 
 /** What one block did, as far as the signer may see that. It may have nothing, and only say how far the reader has come. */
 export interface ChangedBlock {
@@ -35,8 +34,6 @@ export interface Deal {
   /** They are shown to themselves and to auditors. So is the call, which only the root ledger has. */
   signers: string[];
   call?: { method: string; args: Json; result: Json; ledgers: string[] };
-  /** The delegates that signed, if any did. They are shown with the call. */
-  actors?: Actor[];
   /** A record is gone if the signer could read it before, and it has been deleted or is no longer readable. */
   records: { key: string; value?: Json; gone: boolean }[];
   postings: { key: string; amount: bigint; balance: bigint }[];
@@ -51,7 +48,6 @@ export function extend(block: ChangedBlock, ledger: string, more: wire.ChangedBl
       const { index, root, signers, method, ledgers } = part;
       deal = { index, reference: hex(part.reference), root, signers, records: [], postings: [], events: [] };
       if (method) deal.call = { method, args: decodeJson(part.args), result: decodeJson(part.result), ledgers };
-      if (part.actors.length > 0) deal.actors = part.actors.map(actorOf);
       block.deals.push(deal);
     }
     if (part.id) [deal.submitter, deal.id] = [part.submitter, part.id];

@@ -1,5 +1,4 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
-import { authorityOf } from "./actor.js";
 import { afterCut } from "./cut.js";
 import { invalid, noVerdict } from "./errors.js";
 import type { DelegateQuerySchema } from "./gen/calltree/v1/delegate_pb.js";
@@ -21,9 +20,6 @@ export interface Delegate {
   expires: Date;
   /** Each of its calls needs a second key of the member's. See `Draft.countersign`. */
   paired?: boolean;
-  /** These two are for contracts to read. Receipts show them to all the signers of the key's calls. */
-  roles?: readonly string[];
-  limits?: Readonly<Record<string, bigint | number>>;
 }
 
 export interface ListedDelegate extends Required<Delegate> {
@@ -49,32 +45,12 @@ function sorted(what: string, texts: readonly string[] = []): string[] {
   return [...new Set(texts)].sort((a, b) => Buffer.compare(Buffer.from(a), Buffer.from(b)));
 }
 
-function authorityIn(delegate: Delegate) {
-  const roles = sorted("roles", delegate.roles);
-  const limits = sorted("limits", Object.keys(delegate.limits ?? {})).map((name) => {
-    const most = delegate.limits?.[name] ?? -1;
-    const whole = typeof most === "bigint" ? most < 2n ** 63n : Number.isSafeInteger(most);
-    if (!whole || most < 0) throw noVerdict(invalid(`the limit ${name} must be a whole number that is not below zero`));
-    return { name, most: BigInt(most) };
-  });
-  return roles.length + limits.length > 0 ? { roles, limits } : undefined;
-}
-
 export async function addDelegate(asker: Asker, delegate: Delegate): Promise<Statement> {
   const { name, publicKey, paired, expires } = delegate;
   if (!(expires instanceof Date && expires.getTime() > 0)) throw noVerdict(invalid("a delegate's expiry must be a date"));
   const branch = branchOf(asker.courier.trust.cutDigest(asker.courier.ledger));
   const [methods, reads] = [sorted("methods", delegate.methods), sorted("reads", delegate.reads)];
-  const value = {
-    name,
-    publicKey,
-    methods,
-    reads,
-    expiresMs: BigInt(expires.getTime()),
-    paired,
-    branch,
-    authority: authorityIn(delegate),
-  };
+  const value = { name, publicKey, methods, reads, expiresMs: BigInt(expires.getTime()), paired, branch };
   return change(asker, { action: { case: "add", value } });
 }
 
@@ -85,7 +61,7 @@ export async function listDelegates(asker: Asker): Promise<ListedDelegate[]> {
   const header = headerOf(answer.statement);
   const present = branchOf(header && afterCut(header));
   return (answer.delegates?.delegates ?? [])
-    .map(({ name, publicKey, methods, reads, expiresMs, paired, branch, authority }) => {
+    .map(({ name, publicKey, methods, reads, expiresMs, paired, branch }) => {
       return {
         name,
         publicKey,
@@ -93,7 +69,6 @@ export async function listDelegates(asker: Asker): Promise<ListedDelegate[]> {
         reads,
         expires: new Date(Number(expiresMs)),
         paired,
-        ...authorityOf(authority),
         suspended: branch !== present,
       };
     })

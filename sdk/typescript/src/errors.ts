@@ -22,7 +22,7 @@ const retryable = new Set(["conflict", "deadline", "unavailable", "overloaded"])
 
 export function faultError(fault: Fault, outcome?: Outcome): CalltreeError {
   // For another cut, the ledger certifies a code that earlier programs know to be no rejection.
-  const code = ["other_cut", "beyond_authority"].includes(fault.cause) ? fault.cause : fault.code;
+  const code = fault.cause === "other_cut" ? fault.cause : fault.code;
   return new CalltreeError(retryable.has(fault.code) ? "refused" : "rejected", code, reasonOf(fault), {
     ledger: fault.ledger || undefined,
     port: retryable.has(fault.code) && fault.cause.startsWith("port_") ? fault.details[0] : undefined,

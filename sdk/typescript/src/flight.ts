@@ -80,7 +80,7 @@ async function follow(flight: Flight): Promise<Outcome> {
     const ofEarlierSubmission = outcome.attempt > attempt || (attempt === 1 && certified.repeated && !nonce);
     const backoffMs = Math.min(firstBackoffMs * 2 ** (outcome.attempt - 1), longestBackoffMs);
     const pauseMs = Math.max(error.retryAfterMs, backoffMs / 2) + (Math.random() * backoffMs) / 2;
-    const final = forOtherCut(certified) || error.code === "beyond_authority";
+    const final = forOtherCut(certified);
     const patient = !nonce && !final && performance.now() + pauseMs <= retryUntil;
     current ||= Boolean(nonce);
     nonce = undefined;

@@ -14,7 +14,7 @@ export interface SharedDraft {
   /** The signer who first sent it. */
   sender: string;
   sent: Date;
-  /** What has become of it. Until it is submitted or withdrawn, its status is unknown and its actors are those so far. */
+  /** What has become of it. Its status is unknown until it has been submitted or withdrawn. */
   outcome: Outcome;
   /** Its contract's version has been replaced, another call has taken its id, or it is from before a cut. Prepare it again. */
   outdated: boolean;

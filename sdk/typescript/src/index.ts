@@ -18,7 +18,6 @@ export type { Timer, TimerFault, TimerPage } from "./timers.js";
 export { references } from "./reference.js";
 export type { Value } from "./query.js";
 export {
-  type Actor,
   CalltreeError,
   type ContractEvent,
   type Json,

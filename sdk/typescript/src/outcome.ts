@@ -1,4 +1,3 @@
-import { markedActors } from "./actor.js";
 import { faultError } from "./errors.js";
 import { decode, hex } from "./format.js";
 import { type Outcome as Certified, type Span, SpanSchema, Status, TraceSchema } from "./gen/calltree/v1/call_pb.js";
@@ -142,7 +141,10 @@ export class CertifiedOutcome implements Outcome {
   }
 
   get actors(): Outcome["actors"] {
-    return this.#marked(actedBy).flatMap(markedActors);
+    return this.#marked(actedBy).flatMap((key) => {
+      const [member, name, publicKey] = key.split("/");
+      return member && name && publicKey ? [{ member, name, publicKey: new Uint8Array(Buffer.from(publicKey, "hex")) }] : [];
+    });
   }
 
   /** The root puts the actors in a span of their own, before its other marks. */

@@ -47,7 +47,7 @@ export interface Outcome {
   /** The submitter first. If `attempt` is 0, as in a withdrawal, they are only named in a draft, and need not have signed. */
   readonly signers: readonly string[];
   /** The delegates that signed for them. Once the id is old, only the deciding block has these. */
-  readonly actors: readonly Actor[];
+  readonly actors: readonly { member: string; name: string; publicKey: Uint8Array }[];
   /** A digest of the method, arguments and signers, which equals the draft's. */
   readonly intent: string;
   readonly attempt: number;
@@ -156,15 +156,4 @@ export class CalltreeError extends Error {
     this.retryAfterMs = details.retryAfterMs ?? 0;
     this.outcome = details.outcome;
   }
-}
-
-/** A delegate that has signed a call for its member. */
-export interface Actor {
-  member: string;
-  name: string;
-  publicKey: Uint8Array;
-  roles: string[];
-  limits: Record<string, bigint>;
-  /** The member's own key has signed too. */
-  besideMember: boolean;
 }

@@ -3,7 +3,7 @@ import { generateKeyPairSync } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
-import { type Client, createSigner, type Delegate, Draft, loadSigner, type Outcome, type Signer } from "../src/index.js";
+import { type Client, createSigner, Draft, loadSigner, type Outcome, type Signer } from "../src/index.js";
 import { collect, Devnet, inRepository } from "./devnet.js";
 
 const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
@@ -16,7 +16,7 @@ describe("delegates", () => {
   let client: Client;
   let alice: Signer;
 
-  const add = async (name: string, scope: Partial<Delegate>) => {
+  const add = async (name: string, scope: { methods?: string[]; reads?: string[]; paired?: boolean }) => {
     const signer = createSigner("alice", generateKeyPairSync("ec", { namedCurve: "P-256" }).privateKey);
     const expires = new Date(Date.now() + 3600_000);
     await client.addDelegate(alice, "home", { name, publicKey: signer.publicKey, expires, ...scope }, patient);
@@ -73,15 +73,5 @@ describe("delegates", () => {
     assert.deepEqual(actors(await client.submit(passed, [checker], patient)), both);
     writeFileSync(file, passed.toBytes());
     assert.match(await devnet.cli("submit", file), /alice\/maker/);
-  });
-
-  test("roles and limits are listed, and certified with a call", async () => {
-    const authority = { roles: ["maker", "payroll"], limits: { EUR: 2n ** 62n, USD: 50n } };
-    const limited = await add("limited", { methods: [method], roles: ["payroll", "maker"], limits: { USD: 50, EUR: 2n ** 62n } });
-    const [actor] = (await client.call({ ...terms, id: "limited", signers: [limited] }, patient)).actors;
-    assert.deepEqual(actor, { member: "alice", name: "limited", publicKey: actor?.publicKey, ...authority, besideMember: false });
-    const [listed] = await client.delegates(limited, "home", patient);
-    assert.deepEqual({ roles: listed?.roles, limits: listed?.limits }, authority);
-    await assert.rejects(add("odd", { methods: [method], limits: { USD: 0.5 } }), /whole number/);
   });
 });

@@ -86,7 +86,6 @@ func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 	s.hot = slices.Contains([]Trouble{Sites, DistantLiars, Ailments, Together, Trading}, d.Trouble)
 	s.stock = s.Rate * int(d.longestTrouble().Seconds()) / 5
 	s.extras = d.Trouble != Switch
-	s.limits = s.extras && !s.lossy && d.Trouble != Changes
 	stop, err := d.start(ctx, s)
 	if err != nil {
 		return &record.Record{}, err

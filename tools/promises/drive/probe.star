@@ -63,8 +63,6 @@ def inner(ctx, steps):
             if step["amount"] > 0:
                 deeper = {"op": op, "amount": step["amount"] - 1}
                 start(ctx, {"ledger": "fx" if ctx.ledger == "cash" else "cash", "steps": [deeper]}).wait()
-        elif op == "limit":
-            ctx.require_limit(ctx.submitter, "USD", step["amount"])
         elif op == "spin":
             for _ in range(step["amount"]):
                 pass

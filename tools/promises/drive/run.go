@@ -44,8 +44,6 @@ type Setting struct {
 	hot bool
 	// extras adds timers, a port and feeds of changes, which need the newest format throughout.
 	extras bool
-	// limits adds a maker and a checker. Their drafts name no version of the probe, so that must not be upgraded.
-	limits bool
 }
 
 // answerWithin is how long after the last fault every call must have ended.
@@ -60,7 +58,6 @@ type run struct {
 	// system is what stands behind the port, and staff has each ledger's clerks in a run with cuts.
 	system *outsideSystem
 	staff  map[string]*staff
-	desk   desk
 	// floods counts the overloads so far.
 	floods int
 	record *record.Record
@@ -133,8 +130,6 @@ func (r *run) prepare(ctx context.Context) error {
 	r.calls[0].Plan.Moves, r.calls[0].Plan.Writes = nil, nil
 	if r.extras && r.lossy {
 		err = r.hire(ctx, ledgers)
-	} else if r.limits {
-		err = r.openDesk(ctx)
 	}
 	if r.extras && err == nil {
 		err = r.openFeeds(ctx)
@@ -162,9 +157,6 @@ func (r *run) play(ctx context.Context, trouble func(context.Context, *run) erro
 		r.users.Go(func() error { return r.useGateway(waiting, faultsOver) })
 		r.spawn(func() { r.useDelegates(waiting, faultsOver) })
 		r.users.Go(func() error { return r.sendBatches(waiting, faultsOver) })
-	}
-	if r.limits {
-		r.spawn(func() { r.useDesk(waiting, faultsOver) })
 	}
 	if r.extras {
 		r.spawn(func() { r.useTimers(waiting, faultsOver) })

@@ -223,8 +223,6 @@ func foresee(s *segment, plan *record.Plan) {
 			plan.Moves[key] -= step.Amount
 		case "append":
 			plan.Appends[step.Label] = key
-		case "limit":
-			plan.Limited = true
 		case record.Shunned:
 			plan.Shuns = step.Label
 		case plannedCode:

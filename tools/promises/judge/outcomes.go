@@ -63,8 +63,7 @@ func (j *judge) checkSend(call *record.Call, send *record.Send) {
 			j.fail(record.Grounded, "%s had no cause to be rejected: %s", call.Name(), send.Reason)
 		}
 	case record.Refused:
-		beyond := call.Plan.Limited && send.Code == "beyond_authority"
-		if !beyond && !slices.Contains(retryable, send.Code) || call.Plan.Calm {
+		if !slices.Contains(retryable, send.Code) || call.Plan.Calm {
 			j.fail(record.Answered, "%s should not have been refused: %s", call.Name(), send.Reason)
 		}
 	default:

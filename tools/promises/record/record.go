@@ -105,8 +105,6 @@ type Plan struct {
 	Impostor bool
 	// Calm says that nothing stands in the call's way.
 	Calm bool
-	// Limited says that it asks for a limit, which the keys that sign it may lack.
-	Limited bool
 }
 
 // Mode is how a register is touched.

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/delegate.proto.
  */
 export const file_calltree_v1_delegate: GenFile = /*@__PURE__*/
-  fileDesc("ChpjYWxsdHJlZS92MS9kZWxlZ2F0ZS5wcm90bxILY2FsbHRyZWUudjEivwEKCERlbGVnYXRlEgwKBG5hbWUYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIPCgdtZXRob2RzGAMgAygJEg0KBXJlYWRzGAQgAygJEhIKCmV4cGlyZXNfbXMYBSABKAMSDgoGcGFpcmVkGAYgASgIEg4KBmJyYW5jaBgHIAEoBhISCgpncmFudGVkX2J5GAggASgMEikKCWF1dGhvcml0eRgJIAEoCzIWLmNhbGx0cmVlLnYxLkF1dGhvcml0eSJHCglBdXRob3JpdHkSDQoFcm9sZXMYASADKAkSKwoGbGltaXRzGAIgAygLMhsuY2FsbHRyZWUudjEuQXV0aG9yaXR5TGltaXQiLAoOQXV0aG9yaXR5TGltaXQSDAoEbmFtZRgBIAEoCRIMCgRtb3N0GAIgASgDIo4BCg1EZWxlZ2F0ZVF1ZXJ5EiQKA2FkZBgBIAEoCzIVLmNhbGx0cmVlLnYxLkRlbGVnYXRlSAASEAoGcmV2b2tlGAIgASgMSAASDgoEbGlzdBgDIAEoCEgAEisKBGZpbmQYBCABKAsyGy5jYWxsdHJlZS52MS5Tb3VnaHREZWxlZ2F0ZUgAQggKBmFjdGlvbiIyCg5Tb3VnaHREZWxlZ2F0ZRIMCgRuYW1lGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwiSQoMRGVsZWdhdGVQYWdlEigKCWRlbGVnYXRlcxgBIAMoCzIVLmNhbGx0cmVlLnYxLkRlbGVnYXRlEg8KB3Jldm9rZWQYAiABKAgiewoFQWN0b3ISDgoGbWVtYmVyGAEgASgJEgwKBG5hbWUYAiABKAkSEgoKcHVibGljX2tleRgDIAEoDBIpCglhdXRob3JpdHkYBCABKAsyFi5jYWxsdHJlZS52MS5BdXRob3JpdHkSFQoNYmVzaWRlX21lbWJlchgFIAEoCEIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
+  fileDesc("ChpjYWxsdHJlZS92MS9kZWxlZ2F0ZS5wcm90bxILY2FsbHRyZWUudjEimgEKCERlbGVnYXRlEgwKBG5hbWUYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIPCgdtZXRob2RzGAMgAygJEg0KBXJlYWRzGAQgAygJEhIKCmV4cGlyZXNfbXMYBSABKAMSDgoGcGFpcmVkGAYgASgIEg4KBmJyYW5jaBgHIAEoBhISCgpncmFudGVkX2J5GAggASgMSgQICRAKIo4BCg1EZWxlZ2F0ZVF1ZXJ5EiQKA2FkZBgBIAEoCzIVLmNhbGx0cmVlLnYxLkRlbGVnYXRlSAASEAoGcmV2b2tlGAIgASgMSAASDgoEbGlzdBgDIAEoCEgAEisKBGZpbmQYBCABKAsyGy5jYWxsdHJlZS52MS5Tb3VnaHREZWxlZ2F0ZUgAQggKBmFjdGlvbiIyCg5Tb3VnaHREZWxlZ2F0ZRIMCgRuYW1lGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwiSQoMRGVsZWdhdGVQYWdlEigKCWRlbGVnYXRlcxgBIAMoCzIVLmNhbGx0cmVlLnYxLkRlbGVnYXRlEg8KB3Jldm9rZWQYAiABKAgiRQoFQWN0b3ISDgoGbWVtYmVyGAEgASgJEgwKBG5hbWUYAiABKAkSEgoKcHVibGljX2tleRgDIAEoDEoECAQQBUoECAUQBkIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
 
 /**
  * Delegate is a key that may act for a member, within limits.
@@ -71,11 +71,6 @@ export type Delegate = Message<"calltree.v1.Delegate"> & {
    * @generated from field: bytes granted_by = 8;
    */
   grantedBy: Uint8Array;
-
-  /**
-   * @generated from field: calltree.v1.Authority authority = 9;
-   */
-  authority?: Authority | undefined;
 };
 
 /**
@@ -84,56 +79,6 @@ export type Delegate = Message<"calltree.v1.Delegate"> & {
  */
 export const DelegateSchema: GenMessage<Delegate> = /*@__PURE__*/
   messageDesc(file_calltree_v1_delegate, 0);
-
-/**
- * Authority is what a member tells contracts about one of its keys. Only they give it a meaning.
- *
- * @generated from message calltree.v1.Authority
- */
-export type Authority = Message<"calltree.v1.Authority"> & {
-  /**
-   * Both lists are sorted by name, and have none twice.
-   *
-   * @generated from field: repeated string roles = 1;
-   */
-  roles: string[];
-
-  /**
-   * @generated from field: repeated calltree.v1.AuthorityLimit limits = 2;
-   */
-  limits: AuthorityLimit[];
-};
-
-/**
- * Describes the message calltree.v1.Authority.
- * Use `create(AuthoritySchema)` to create a new message.
- */
-export const AuthoritySchema: GenMessage<Authority> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_delegate, 1);
-
-/**
- * AuthorityLimit is the most of something that a key may agree to in one call.
- *
- * @generated from message calltree.v1.AuthorityLimit
- */
-export type AuthorityLimit = Message<"calltree.v1.AuthorityLimit"> & {
-  /**
-   * @generated from field: string name = 1;
-   */
-  name: string;
-
-  /**
-   * @generated from field: int64 most = 2;
-   */
-  most: bigint;
-};
-
-/**
- * Describes the message calltree.v1.AuthorityLimit.
- * Use `create(AuthorityLimitSchema)` to create a new message.
- */
-export const AuthorityLimitSchema: GenMessage<AuthorityLimit> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_delegate, 2);
 
 /**
  * DelegateQuery changes or lists the delegates of the query's signer. Repeating it changes nothing more.
@@ -182,7 +127,7 @@ export type DelegateQuery = Message<"calltree.v1.DelegateQuery"> & {
  * Use `create(DelegateQuerySchema)` to create a new message.
  */
 export const DelegateQuerySchema: GenMessage<DelegateQuery> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_delegate, 3);
+  messageDesc(file_calltree_v1_delegate, 1);
 
 /**
  * SoughtDelegate asks for the delegates that have a name or a key. Either may be empty.
@@ -206,7 +151,7 @@ export type SoughtDelegate = Message<"calltree.v1.SoughtDelegate"> & {
  * Use `create(SoughtDelegateSchema)` to create a new message.
  */
 export const SoughtDelegateSchema: GenMessage<SoughtDelegate> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_delegate, 4);
+  messageDesc(file_calltree_v1_delegate, 2);
 
 /**
  * DelegatePage is the delegate that was added, revoked or found, or all that a listing shows. A delegate is shown only itself.
@@ -232,7 +177,7 @@ export type DelegatePage = Message<"calltree.v1.DelegatePage"> & {
  * Use `create(DelegatePageSchema)` to create a new message.
  */
 export const DelegatePageSchema: GenMessage<DelegatePage> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_delegate, 5);
+  messageDesc(file_calltree_v1_delegate, 3);
 
 /**
  * Actor is a delegate that has signed a call for its member.
@@ -254,20 +199,6 @@ export type Actor = Message<"calltree.v1.Actor"> & {
    * @generated from field: bytes public_key = 3;
    */
   publicKey: Uint8Array;
-
-  /**
-   * As in its grant.
-   *
-   * @generated from field: calltree.v1.Authority authority = 4;
-   */
-  authority?: Authority | undefined;
-
-  /**
-   * The member's own key has signed too.
-   *
-   * @generated from field: bool beside_member = 5;
-   */
-  besideMember: boolean;
 };
 
 /**
@@ -275,5 +206,5 @@ export type Actor = Message<"calltree.v1.Actor"> & {
  * Use `create(ActorSchema)` to create a new message.
  */
 export const ActorSchema: GenMessage<Actor> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_delegate, 6);
+  messageDesc(file_calltree_v1_delegate, 4);
 
