@@ -32,8 +32,6 @@ func TestAMemberLearnsWhatACutHasLost(t *testing.T) {
 	alice.try("accept east --none").exits(4).says("none of its validators has shown a cut")
 	alice.try("accept %s --none", genesis).exits(2).says("not the file of a cut")
 
-	alice.run("document init --store %s --ledger east", t.TempDir())
-	paper := put(alice, write(t, filepath.Join(files, "paper"), "an invoice"), "alice")
 	pay("kept", "west").exits(0)
 	keptCursor := cursor()
 	var folders []string
@@ -70,11 +68,7 @@ func TestAMemberLearnsWhatACutHasLost(t *testing.T) {
 	operator.run("propose cut west %s/east.cut --out %[1]s/accept.proposal", files)
 	operator.run("devnet approve %s/accept.proposal", files)
 	operator.run("enact %s/accept.proposal", files)
-	write(t, filepath.Join(dir, "documents.toml"), read(t, filepath.Join(home, "documents.toml")))
-	operator.tryWithin(time.Second, "document put %s/paper --to alice --as alice", files).exits(4)
-	alice.run("document get %s --out -", paper).says("an invoice")
 	operator.reopen(dir, "east")
-	operator.run("document put %s/paper --to alice --as alice", files)
 	operator.run("health --wait 1m").says("deals named as split: 1")
 
 	// It is open, and still runs nothing of hers.

@@ -114,7 +114,6 @@ func (app App) signCommand() *cobra.Command {
 	}
 	asJSON, target := jsonFlag(command), app.signerFlags(command, "the `members` who sign")
 	second := command.Flags().Bool("second", false, "sign beside another key of the same member, as a paired delegate needs")
-	unchecked := command.Flags().Bool("without-documents", false, "do not fetch the draft's documents first")
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
 		var draft *client.Draft
 		err := durable.WhileLocked(ctx, args[0], func() (err error) {
@@ -124,11 +123,6 @@ func (app App) signCommand() *cobra.Command {
 			signers, err := s.signers()
 			if err != nil {
 				return err
-			}
-			if !*unchecked {
-				if err := s.checkDocuments(ctx, draft, signers...); err != nil {
-					return err
-				}
 			}
 			sign := s.Sign
 			if *second {
@@ -178,9 +172,6 @@ func (app App) submitCommand() *cobra.Command {
 			if call.Signers, err = s.signers(); err != nil {
 				return err
 			}
-		}
-		if err := s.checkDocuments(ctx, call.Draft, call.Signers...); err != nil {
-			return err
 		}
 		return delivery.submit(ctx, s, call)
 	})

@@ -22,7 +22,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/documents"
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/config"
@@ -81,13 +80,11 @@ func (g *gatewayFlags) serve(ctx context.Context, s *session, _ []string) error 
 		return err
 	}
 	defer listener.Close()
-	store := func() (*documents.Store, error) { return s.documentsOf(signers[0].Name) }
 	tokens, files, err := g.loadTokens(s, signers)
 	if err != nil {
 		return err
 	}
-	service := gateway.Config{Client: s.Client, Tokens: tokens, Documents: store}
-	server := gateway.NewServer(service, slog.NewLogLogger(g.log.Handler(), slog.LevelWarn))
+	server := gateway.NewServer(gateway.Config{Client: s.Client, Tokens: tokens}, slog.NewLogLogger(g.log.Handler(), slog.LevelWarn))
 	server.Handler = gateway.Measure(server.Handler, g.Metrics())
 	fmt.Fprintf(s.out, "Gateway %s://%s\nToken   %s\nIt signs as %s. Ctrl-C stops it.\n",
 		scheme, listener.Addr(), strings.Join(files, "\nToken   "), strings.Join(s.signerNames(), ", "))

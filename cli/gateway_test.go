@@ -174,7 +174,6 @@ func testGateway(u user) {
 	bob.want(bob.get("/v1/timers?prefix=east", 200)["timers"], "[]")
 
 	testDelegates(u, alice)
-	testDocuments(u, alice, bob)
 	described := slices.Sorted(maps.Keys(alice.description["paths"].(object)))
 	alice.want(slices.Sorted(maps.Keys(alice.used)), fmt.Sprint(described))
 	testGatewayGuards(u)

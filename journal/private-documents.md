@@ -1,7 +1,7 @@
 # Private documents
 
 **The problem.** In a bank's trial a 3 MB PDF took 66 calls, and lay readable in the log and archive of every validator, which competitors
-run. [The page](../docs/documents.md) says what was built and has its timings, and the comment of package `documents` has the argument. No
+run. The page `documents.md` says what was built and has its timings, and the comment of package `documents` has the argument. No
 ledger, validator or wire message changed, so the standard mix runs none of this code, and was not timed for it.
 
 The options below were weighed by reasoning. Only the chosen ones were built.

@@ -1,7 +1,6 @@
 package credit
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -30,7 +29,7 @@ func terms(number string, amount int) args {
 }
 
 func presentation(number string) args {
-	return args{"issuer": "ibank", "number": number, "bill": "b1", "invoice": "ctdoc1:" + strings.Repeat("A", 64)}
+	return args{"issuer": "ibank", "number": number, "bill": "b1", "invoice": "40 chests"}
 }
 
 var first = args{"issuer": "ibank", "number": "1"}

@@ -48,15 +48,13 @@ def amend(ctx, issuer, number, revision, amount, days):
     return save(ctx, credit, "amended")
 
 def present(ctx, issuer, number, bill, invoice):
-    """The beneficiary gives up the bill, and the credit keeps the reference of its invoice, which is a private document."""
+    """The beneficiary gives up the bill, and the credit keeps the digest of its invoice."""
     credit = fetch(ctx, issuer, number, "open")
     ctx.require_signer(credit["beneficiary"])
     if ctx.time_ms > credit["expires_ms"]:
         ctx.reject("lapsed", "the credit has expired")
-    if not invoice.startswith("ctdoc1:"):
-        ctx.reject("invalid", "the invoice must be the reference of a document")
     ctx.call("shipping/bills.pledge", {"bill": bill, "holder": credit["beneficiary"], "goods": credit["goods"]})
-    credit.update(bill = bill, invoice = invoice, state = "presented")
+    credit.update(bill = bill, invoice_sha256 = sha256(invoice), state = "presented")
     return save(ctx, credit, "presented")
 
 def pay(ctx, issuer, number):

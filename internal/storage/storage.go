@@ -142,12 +142,6 @@ func (s *Storage) Get(ctx context.Context, name string) ([]byte, error) {
 	return data, s.explain("reading", name, err)
 }
 
-// GetStored returns an object as it is stored, and no more of it than so many bytes. It is for a caller with keys of its own.
-func (s *Storage) GetStored(ctx context.Context, name string, most int64) ([]byte, error) {
-	stored, err := s.getStored(ctx, name, most)
-	return stored, s.explain("reading", name, err)
-}
-
 func (s *Storage) getStored(ctx context.Context, name string, most int64) ([]byte, error) {
 	if !fs.ValidPath(name) {
 		return nil, fs.ErrInvalid

@@ -196,7 +196,7 @@ func (g *gateway) sign(r *request) (any, error) {
 	if r.flag("second") {
 		sign = g.Client.Countersign
 	}
-	d, err := g.readDraftToSign(r)
+	d, err := g.readDraft(r)
 	if err != nil {
 		return nil, err
 	}
@@ -207,10 +207,8 @@ func (g *gateway) sign(r *request) (any, error) {
 }
 
 func (g *gateway) submit(r *request) (any, error) {
-	d, err := g.readDraftToSign(r)
-	if errors.Is(err, client.ErrRefused) {
-		return view.OfOutcome(d.Call().Id, nil, err), err
-	} else if err != nil {
+	d, err := g.readDraft(r)
+	if err != nil {
 		return nil, err
 	}
 	return g.deliver(r, client.Call{Draft: d})

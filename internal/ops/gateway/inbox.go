@@ -26,7 +26,7 @@ func (g *gateway) inbox(r *request) (any, error) {
 }
 
 func (g *gateway) send(r *request) (any, error) {
-	d, err := g.readDraftToSign(r)
+	d, err := g.readDraft(r)
 	if err != nil {
 		return nil, err
 	}

@@ -17,9 +17,6 @@ type Scope struct {
 	grant  *wire.Delegate
 }
 
-// Granted is the scope of a delegate that is known to stand.
-func Granted(ledger string, grant *wire.Delegate) Scope { return Scope{ledger, grant} }
-
 // Delegate is nil for the member's own key.
 func (s Scope) Delegate() *wire.Delegate { return s.grant }
 

@@ -8,8 +8,6 @@ const maxDepth = 32;
 const leafTag = 0;
 const innerTag = Uint8Array.of(1);
 
-type OfDocuments = "document" | "document-name" | "document-key";
-
 export function sha256(...parts: Uint8Array[]): Uint8Array {
   return hash("sha256", Buffer.concat(parts), "buffer");
 }
@@ -20,7 +18,7 @@ function bigEndian(value: number): Uint8Array {
 
 /** Hashes for one purpose. Each part follows its length, so that a digest never stands for another. */
 export function digest(
-  purpose: "call" | "attempt" | "intent" | "query" | "permit" | "header" | "sealed" | "cut" | "barred-id" | OfDocuments,
+  purpose: "call" | "attempt" | "intent" | "query" | "permit" | "header" | "sealed" | "cut" | "barred-id",
   ...parts: Uint8Array[]
 ) {
   return hashIn(`calltree/v1/${purpose}`, parts);

@@ -9,13 +9,11 @@ export { LostCursorError, type Moment } from "./cursor.js";
 export { BeyondCutError, type Cut, UnacceptedError } from "./cut.js";
 export type { Delegate, ListedDelegate } from "./delegate.js";
 export type { Description } from "./description.js";
-export { type Content, type DocumentOptions, Documents } from "./documents.js";
 export { Draft, type Terms } from "./draft.js";
 export { ProofError } from "./errors.js";
 export type { SharedDraft } from "./inbox.js";
 export type { Page } from "./listing.js";
 export type { Timer, TimerFault, TimerPage } from "./timers.js";
-export { references } from "./reference.js";
 export type { Value } from "./query.js";
 export {
   CalltreeError,

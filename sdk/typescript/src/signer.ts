@@ -52,7 +52,7 @@ export async function loadSigner(name: string, path: string): Promise<Signer> {
 const setGroupId = 0o2000;
 
 /** A group may have access only if it is root's, or has been given the file's folder, as a pod's is by Kubernetes. */
-export async function checkPrivate(path: string): Promise<void> {
+async function checkPrivate(path: string): Promise<void> {
   const { mode, gid } = await stat(path);
   if (process.platform === "win32" || !(mode & 0o077)) return;
   const folder = await stat(dirname(await realpath(path)));

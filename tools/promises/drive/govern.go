@@ -118,12 +118,10 @@ func (g *governor) membership(ctx context.Context) {
 	g.enact(ctx, "a proposal whose number is used", rival, "invalid")
 	g.standing(ctx, "after admission", first, "member")
 	g.standing(ctx, "with the key of a proposal that lost", second, "stranger")
-	g.sendToGuest(ctx, "after admission", 0, first, second)
 
 	g.enact(ctx, "a new key, as an auditor", g.propose(ctx, "member", secondFile, "--auditor"), succeeded)
 	g.standing(ctx, "with a replaced key", first, "stranger")
 	g.standing(ctx, "as a new auditor", second, auditor)
-	g.sendToGuest(ctx, "after a change of key", 1, first, second)
 	g.enact(ctx, "a demotion", g.propose(ctx, "member", secondFile, "--auditor=false"), succeeded)
 	g.standing(ctx, "as a former auditor", second, "member")
 
@@ -134,7 +132,6 @@ func (g *governor) membership(ctx context.Context) {
 	g.do(ctx, "devnet", "recover", g.ledger)
 	g.do(ctx, "health", "--wait", answerWithin.String())
 	g.standing(ctx, "after removal and a restart", second, "stranger")
-	g.sendToGuest(ctx, "after removal", -1, first, second)
 }
 
 // upgrade changes the contract under the trees in flight, and then lets few of them be.

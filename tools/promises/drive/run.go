@@ -152,7 +152,6 @@ func (r *run) play(ctx context.Context, trouble func(context.Context, *run) erro
 		defer close(faultsOver)
 		faultErr = trouble(ctx, r)
 	}()
-	r.users.Go(func() error { return r.useDocuments(waiting, faultsOver) })
 	if !r.lossy {
 		r.users.Go(func() error { return r.useGateway(waiting, faultsOver) })
 		r.spawn(func() { r.useDelegates(waiting, faultsOver) })

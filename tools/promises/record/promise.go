@@ -30,7 +30,6 @@ const (
 	Fed          Promise = "fed"
 	Matched      Promise = "matched"
 	Named        Promise = "named"
-	Sealed       Promise = "sealed"
 	Unrun        Promise = "unrun"
 	Allowed      Promise = "allowed"
 )
