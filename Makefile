@@ -1,4 +1,4 @@
-.PHONY: build test test-all race faults soak mutants profile lint generate release sdk test-web test-outside test-chart solidity example-ports
+.PHONY: build test test-all race faults soak mutants profile lint generate release sdk test-web test-outside solidity example-ports
 
 build:
 	go build -o bin/ ./cmd/...
@@ -32,10 +32,6 @@ solidity: $(SOLIDITY)/node_modules
 test-outside: $(SOLIDITY)/node_modules
 	cd $(SOLIDITY) && node compile.js --check
 	PATH="$(CURDIR)/$(SOLIDITY)/node_modules/.bin:$$PATH" go test -tags outside -timeout 30m -run '^TestOutside' $(OUTSIDE)
-
-# Tests the Helm chart against a real kube-apiserver. tools/chart.sh says what it needs.
-test-chart: build
-	PATH="$(CURDIR)/bin:$$PATH" tools/chart.sh
 
 # Moves a title against a token on a chain and a row in PostgreSQL. It needs what test-outside needs, and psql and curl.
 example-ports: build $(SOLIDITY)/node_modules

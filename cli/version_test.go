@@ -12,7 +12,6 @@ func TestTheCommandThePackageAndTheChangelogHaveOneVersion(t *testing.T) {
 		"../sdk/typescript/package.json":      `"version": "(.+)"`,
 		"../sdk/typescript/package-lock.json": `"version": "(.+)"`,
 		"../docs/sdk.md":                      `harbourline-calltree-(.+)\.tgz`,
-		"../deploy/chart/Chart.yaml":          `appVersion: (.+)`,
 	} {
 		text, err := os.ReadFile(path)
 		if err != nil {
