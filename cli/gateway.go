@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
+	"log"
 	"net"
 	"os"
 	"os/signal"
@@ -31,14 +31,10 @@ import (
 const (
 	gatewayAddress = "127.0.0.1:7411"
 	// drainTime is how long a gateway that is stopped lets the requests that are under way finish.
-	drainTime = 25 * time.Second
-	serving   = "serving requests"
+	drainTime = 5 * time.Second
 )
 
-type gatewayFlags struct {
-	daemon
-	listen, tokenFile, certificate, key string
-}
+type gatewayFlags struct{ listen, tokenFile, certificate, key string }
 
 func (app App) gatewayCommand() *cobra.Command {
 	var g gatewayFlags
@@ -63,7 +59,6 @@ delegate's only what the ledgers let that delegate. /openapi.json describes the 
 	command.Flags().StringToStringVar(&target.observers, "observer", nil,
 		"read a ledger's history and statements from an observer, given as `LEDGER=NAME`")
 	command.RunE = target.run(g.serve)
-	g.wrap(command, "gateway", serving)
 	return command
 }
 
@@ -84,14 +79,12 @@ func (g *gatewayFlags) serve(ctx context.Context, s *session, _ []string) error 
 	if err != nil {
 		return err
 	}
-	server := gateway.NewServer(gateway.Config{Client: s.Client, Tokens: tokens}, slog.NewLogLogger(g.log.Handler(), slog.LevelWarn))
-	server.Handler = gateway.Measure(server.Handler, g.Metrics())
+	server := gateway.NewServer(gateway.Config{Client: s.Client, Tokens: tokens}, log.New(s.notes, "", log.LstdFlags))
 	fmt.Fprintf(s.out, "Gateway %s://%s\nToken   %s\nIt signs as %s. Ctrl-C stops it.\n",
 		scheme, listener.Addr(), strings.Join(files, "\nToken   "), strings.Join(s.signerNames(), ", "))
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	defer s.keepUp(ctx)()
-	g.Tried(serving, nil)
 	select {
 	case err := <-failed:
 		return err

@@ -41,7 +41,6 @@ The password may be in PGPASSWORD or ~/.pgpass, and the other PG variables apply
 	flags.StringToStringVar(&target.observers, "observer", nil, "read a ledger from its observer, given as `LEDGER=NAME`")
 	alone := flags.Bool("observer-alone", false, observerAloneUsage)
 	_ = command.MarkFlagRequired("postgres") // It exists.
-	var d daemon
 	command.RunE = target.run(func(ctx context.Context, s *session, _ []string) (err error) {
 		config.Postgres, err = pgx.ParseConfig(*url)
 		switch {
@@ -64,13 +63,8 @@ The password may be in PGPASSWORD or ~/.pgpass, and the other PG variables apply
 		if len(*ledgers) > 0 {
 			config.Ledgers, config.Partial = func() []string { return *ledgers }, true
 		}
-		config.Monitor = newMirrorMonitor(d.Service)
-		if d.json {
-			config.Warn = func(format string, args ...any) { d.log.Warn(fmt.Sprintf(format, args...)) }
-		}
 		return s.mirror(ctx, config)
 	})
-	d.wrap(command, "mirror", keepingLevel)
 	return command
 }
 

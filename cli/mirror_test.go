@@ -194,11 +194,11 @@ func TestOutsideAMirrorIsRightAfterACut(t *testing.T) {
 	}
 	bare.run("recover %s --from %s/backup.tar.gz --cut %[2]s/east.cut", strings.Join(folders, " "), files)
 	u.run("devnet recover east")
-	connector := startDaemon(t, "port run east/core --as alice --network "+dir+" --postgres "+b.URL)
-	connector.awaitLine("(waiting) until the cut has been accepted")
+	awaitConnector := startNoting(t, "port run east/core --as alice --network "+dir+" --postgres "+b.URL)
+	awaitConnector("Waiting until the cut has been accepted")
 	u.run("accept %s/east.cut --none", files)
-	connector.awaitLine("(it cannot go on)") // It has asked again, and there is no such port.
-	b.mirror(dir, "alice")                   // It begins while the ledger is closed.
+	awaitConnector("calltree: ") // It has asked again, and there is no such port.
+	b.mirror(dir, "alice")       // It begins while the ledger is closed.
 	u.run("propose cut west %s/east.cut --out %[1]s/accept.proposal", files)
 	u.run("devnet approve %s/accept.proposal", files)
 	u.run("enact %s/accept.proposal", files)
@@ -211,26 +211,4 @@ func TestOutsideAMirrorIsRightAfterACut(t *testing.T) {
 	b.await("SELECT string_agg(id || ' ' || dropped_by, ',') FROM auditor.splits JOIN auditor.deals USING (deal)", "split east")
 	b.await("SELECT balance FROM alice.balances WHERE key = 'east/wallet/of/alice'", firstBalance-2*11)
 	b.await("SELECT balance FROM auditor.balances WHERE key = 'east/wallet/of/alice'", firstBalance-2*11)
-}
-
-func TestOutsideAMirrorIsReadyWhileItsDatabaseIsUp(t *testing.T) {
-	t.Parallel()
-	_, dir := startDevnet(t, "--seats", "4", "--scheme", "ed25519")
-	b, alice := books{t, postgres.For(t)}, user{t, "--as alice --network " + dir}
-	const pay = `call east/wallet.pay {"ledger":"west","amount":10} --patience 2m --timeout 2m`
-	alice.run(pay)
-	d := startDaemon(t, "mirror --as alice --network "+dir+" --postgres "+b.URL)
-	d.await("/health", `"ready":true`)
-	d.await("/metrics", `calltree_mirror_height{ledger="east",service="mirror"} [1-9]`)
-	if deals := b.ask("SELECT count(*) FROM calltree.deals"); deals != "1" {
-		t.Error("it is ready, and the count of deals is", deals)
-	}
-	must(t, b.Crash())
-	alice.run(pay)
-	d.await("/health", "up to date fails")
-	must(t, b.Start())
-	d.await("/health", `"ready":true`)
-	b.await("SELECT count(*) FROM calltree.deals", 2)
-	must(t, d.Process.Signal(syscall.SIGTERM))
-	must(t, d.Wait())
 }

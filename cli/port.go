@@ -10,12 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/config"
-	"harbourline.example/calltree/internal/ops/service"
 	"harbourline.example/calltree/port/connector"
 	"harbourline.example/calltree/wire"
 )
@@ -194,7 +192,6 @@ system that is down. Every few seconds it compares their books, and has the port
 	}
 	choice, target := outsideFlags(command, outsideKinds), app.signerFlags(command, "the `member` who is the witness")
 	target.mayWait = true
-	var d daemon
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
 		member, err := s.member()
 		if err != nil {
@@ -203,10 +200,9 @@ system that is down. Every few seconds it compares their books, and has the port
 		defer s.keepUp(ctx)()
 		witness, err := choice.witness(ctx, s, args[0], member)
 		if awaitsAcceptance(err) {
-			d.log.Warn("waiting until the cut has been accepted", "cause", err)
+			fmt.Fprintf(s.notes, "Waiting until the cut has been accepted: %v\n", err)
 		}
 		for ; awaitsAcceptance(err); witness, err = choice.witness(ctx, s, args[0], member) {
-			d.Tried(connector.AskingLedger, err)
 			select {
 			case <-time.After(time.Second):
 			case <-ctx.Done():
@@ -217,16 +213,9 @@ system that is down. Every few seconds it compares their books, and has the port
 			return err
 		}
 		defer closeOutside(witness.Outside)
-		d.Tried(connector.AskingLedger, nil)
 		fmt.Fprintf(s.out, "%s is a witness of %s. Ctrl-C stops it.\n", witness.Signer.Name, witness.Port)
-		answers := d.Metrics().NewCounter(prometheus.CounterOpts{
-			Name: "calltree_connector_answers_total", Help: "The outside system's answers that the ledger has taken.",
-		})
-		witness.Log, witness.Monitor, witness.Drain = d.log, witnessMonitor{d.Service, answers}, witnessDrain
 		return witness.Run(ctx)
 	})
-	// An audit asks the outside system every few seconds, also while there are no orders.
-	d.wrap(command, "connector", connector.AskingLedger, connector.Auditing)
 	return command
 }
 
@@ -234,12 +223,3 @@ func awaitsAcceptance(err error) bool {
 	failure, ok := errors.AsType[*client.Error](err)
 	return ok && failure.Code == client.CodeUnacceptedCut
 }
-
-const witnessDrain = 5 * time.Second
-
-type witnessMonitor struct {
-	*service.Service
-	answers prometheus.Counter
-}
-
-func (m witnessMonitor) Reported(answers int) { m.answers.Add(float64(answers)) }

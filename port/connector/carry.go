@@ -32,7 +32,7 @@ func (r *run) carryInHalves(ctx context.Context, page Page) (fits bool) {
 	switch {
 	case err == nil || errors.Is(err, ErrUnreachable):
 		r.schedule.putOff(rest, promptly)
-		back := r.troubles.note(ctx, Reaching, err)
+		back := r.troubles.note(ctx, reaching, err)
 		if back { // It may have come back without its latest commits.
 			r.suspect.raise()
 		}

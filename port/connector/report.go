@@ -28,13 +28,6 @@ func (o *outbox) add(answers []port.Answer) {
 	o.filled.raise()
 }
 
-func (o *outbox) take() (answers []port.Answer) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	answers, o.answers = o.answers, nil
-	return answers
-}
-
 // await takes all the answers, once there are any. It returns none if the context ends first.
 func (o *outbox) await(ctx context.Context) (answers []port.Answer) {
 	for len(answers) == 0 {
@@ -43,7 +36,9 @@ func (o *outbox) await(ctx context.Context) (answers []port.Answer) {
 		case <-ctx.Done():
 			return nil
 		}
-		answers = o.take()
+		o.mu.Lock()
+		answers, o.answers = o.answers, nil
+		o.mu.Unlock()
 	}
 	return answers
 }
@@ -54,13 +49,7 @@ func (r *run) report(ctx context.Context) {
 		answers := r.outbox.await(ctx)
 		r.tasks.Go(func() {
 			defer reporters.free()
-			r.tell(answers)
+			r.exchange(ctx, client.PortReport{Answers: answers})
 		})
-	}
-}
-
-func (r *run) tell(answers []port.Answer) {
-	if len(answers) > 0 && r.exchange(r.finishing, client.PortReport{Answers: answers}) != nil && r.Monitor != nil {
-		r.Monitor.Reported(len(answers))
 	}
 }

@@ -35,7 +35,7 @@ func (r *run) review(ctx context.Context) {
 			audit, err = r.displaced(reviewing, err)
 		}
 		cancel()
-		r.troubles.note(ctx, Auditing, err)
+		r.troubles.note(ctx, auditing, err)
 		rest := max(reviewAgain, 2*time.Since(began))
 		if err == nil {
 			rest = max(reviewEvery, reviewRest*audit.reading)

@@ -10,18 +10,10 @@ import (
 
 // What a witness does all the time, and may fail at for a while.
 const (
-	Reaching     = "reaching the outside system"
-	AskingLedger = "asking the ledger"
-	Auditing     = "comparing the books"
+	reaching     = "reaching the outside system"
+	askingLedger = "asking the ledger"
+	auditing     = "comparing the books"
 )
-
-// Monitor is told how a witness fares, on several goroutines.
-type Monitor interface {
-	// Tried takes the result of each try at one of those activities.
-	Tried(activity string, err error)
-	// Reported counts answers that the ledger has taken.
-	Reported(answers int)
-}
 
 // repeatTroubleEvery is how often the log hears of one kind of trouble, however often that happens.
 const repeatTroubleEvery = 10 * time.Second
@@ -29,14 +21,13 @@ const repeatTroubleEvery = 10 * time.Second
 // troubles keeps a witness's log short.
 type troubles struct {
 	log     *slog.Logger
-	monitor Monitor
 	mu      sync.Mutex
 	said    map[string]time.Time
 	failing map[string]bool
 }
 
-func newTroubles(log *slog.Logger, monitor Monitor) *troubles {
-	return &troubles{log: cmp.Or(log, slog.Default()), monitor: monitor, said: map[string]time.Time{}, failing: map[string]bool{}}
+func newTroubles(log *slog.Logger) *troubles {
+	return &troubles{log: cmp.Or(log, slog.Default()), said: map[string]time.Time{}, failing: map[string]bool{}}
 }
 
 // mention logs one case of a kind of trouble.
@@ -51,9 +42,6 @@ func (t *troubles) mention(ctx context.Context, kind string, cause error) {
 
 // note takes the result of an activity, and reports whether that has just begun to work again.
 func (t *troubles) note(ctx context.Context, activity string, err error) (recovered bool) {
-	if t.monitor != nil && ctx.Err() == nil {
-		t.monitor.Tried(activity, err)
-	}
 	if err != nil {
 		t.mention(ctx, activity+" fails", err)
 	}

@@ -46,10 +46,6 @@ type Witness struct {
 	Outside Outside
 	// Log is told when trouble begins and when it ends. The default is slog's.
 	Log *slog.Logger
-	// Monitor may be nil.
-	Monitor Monitor
-	// Drain is how long Run goes on after its context has ended, to finish the pages that it has begun and report their answers.
-	Drain time.Duration
 }
 
 const (
@@ -79,8 +75,6 @@ type run struct {
 	suspect signal
 	tasks   sync.WaitGroup
 	stop    context.CancelCauseFunc
-	// finishing is for the work that has been begun.
-	finishing context.Context
 }
 
 // Run carries the port's orders and reports their answers, until the context ends. It outlasts any failure that may pass. It
@@ -90,23 +84,16 @@ func (w Witness) Run(ctx context.Context) error {
 	if r.pace.PageOrders < 1 || r.pace.PageOrders > port.PageOrders || r.pace.Pages < 1 || r.pace.Timeout <= 0 {
 		return fmt.Errorf("a pace needs pages of 1 to %d orders, at least one page at once, and a timeout", port.PageOrders)
 	}
-	r.troubles, r.assurance = newTroubles(w.Log, w.Monitor), newAssurance()
+	r.troubles, r.assurance = newTroubles(w.Log), newAssurance()
 	r.pageOrders.Store(int64(r.pace.PageOrders))
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	r.stop, r.finishing = stop, running
-	if w.Drain > 0 {
-		finishing, finish := context.WithCancel(context.WithoutCancel(ctx))
-		defer finish()
-		context.AfterFunc(ctx, func() { sleep(finishing, w.Drain); finish() })
-		r.stop, r.finishing = func(cause error) { stop(cause); finish() }, finishing
-	}
+	r.stop = stop
 	r.findPlace(running)
 	for _, loop := range []func(context.Context){r.follow, r.repeat, r.report, r.review} {
 		r.tasks.Go(func() { loop(running) })
 	}
 	r.tasks.Wait()
-	r.tell(r.outbox.take())
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -122,7 +109,7 @@ func (r *run) findPlace(ctx context.Context) {
 		if err != nil && !passing {
 			r.stop(err)
 		}
-		r.troubles.note(ctx, Reaching, err)
+		r.troubles.note(ctx, reaching, err)
 		if err == nil {
 			r.place = place
 			return
@@ -151,7 +138,7 @@ func (r *run) exchange(ctx context.Context, report client.PortReport) *client.Or
 		if failure, ok := errors.AsType[*client.Error](err); ok && slices.Contains(lasting, failure.Code) {
 			r.stop(err)
 		}
-		r.troubles.note(ctx, AskingLedger, err)
+		r.troubles.note(ctx, askingLedger, err)
 		if err == nil {
 			return page
 		}
@@ -184,7 +171,7 @@ func (r *run) follow(ctx context.Context) {
 		if page == nil {
 			return
 		}
-		r.hand(page, r.schedule.takeNew(page.Orders), carriers)
+		r.hand(ctx, page, r.schedule.takeNew(page.Orders), carriers)
 		if len(page.Orders) > 0 {
 			busy = time.Now()
 		}
@@ -212,7 +199,7 @@ func (r *run) repeat(ctx context.Context) {
 				return
 			}
 			due, reachedNew := r.schedule.takeDue(page.Orders)
-			r.hand(page, due, carriers)
+			r.hand(ctx, page, due, carriers)
 			after, more = page.Next, page.More && !reachedNew
 		}
 		r.schedule.endSweep(sweep)
@@ -221,11 +208,11 @@ func (r *run) repeat(ctx context.Context) {
 }
 
 // hand carries some of a page's orders in the background, and then frees their carrier.
-func (r *run) hand(page *client.OrderPage, orders []port.Order, carriers slots) {
+func (r *run) hand(ctx context.Context, page *client.OrderPage, orders []port.Order, carriers slots) {
 	r.tasks.Go(func() {
 		defer carriers.free()
 		if len(orders) > 0 {
-			r.carry(r.finishing, Page{Orders: orders, Receipt: page.Statement.Receipt, again: page.Status.GetAgain()})
+			r.carry(ctx, Page{Orders: orders, Receipt: page.Statement.Receipt, again: page.Status.GetAgain()})
 		}
 	})
 }

@@ -202,33 +202,3 @@ func TestAnotherSystemGetsNoOrders(t *testing.T) {
 		}
 	})
 }
-
-type reported struct{ atomic.Int64 }
-
-func (*reported) Tried(string, error)    {}
-func (r *reported) Reported(answers int) { r.Add(int64(answers)) }
-
-func TestADrainReportsThePagesThatHaveBegunAndTakesNoMore(t *testing.T) {
-	const drain = 5 * time.Second
-	for name, test := range map[string]struct {
-		carrying time.Duration
-		answers  int64
-	}{"in time": {2 * time.Second, 2 * 64}, "too slow": {drain + 2*time.Second, 0}} {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				w.beforeCarry = func(connector.Page) error { time.Sleep(test.carrying); return nil }
-				w.deal(10 * w.pace.PageOrders)
-				witness, monitor := w.witness(), new(reported)
-				witness.Drain, witness.Monitor = drain, monitor
-				ctx, cancel := context.WithTimeout(w.t.Context(), time.Second)
-				defer cancel()
-				if err := witness.Run(ctx); err != nil {
-					w.t.Fatal(err)
-				}
-				if len(w.pages) != w.pace.Pages || monitor.Load() != test.answers {
-					w.t.Errorf("it has carried the pages %v, and reported %d answers", w.pages, monitor.Load())
-				}
-			})
-		})
-	}
-}

@@ -36,13 +36,10 @@ func Listen(address string) (net.Listener, error) {
 	return lobby.Listen(listener, lobby.Room{Places: int(min(descriptors.Cur/2, strangerPlaces)), Bytes: strangerBytes}), nil
 }
 
-// NewServer returns the service, for a listener from Listen, which may be under TLS. Its Shutdown ends the requests that
-// only wait for news, since another gateway can resume those.
+// NewServer returns the service, for a listener from Listen, which may be under TLS.
 func NewServer(config Config, errorLog *log.Logger) *http.Server {
-	open, drain := context.WithCancel(context.Background())
-	server := &http.Server{
-		Handler: &gateway{Config: config, open: open}, ErrorLog: errorLog,
-		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Minute,
+	return &http.Server{
+		Handler: &gateway{Config: config}, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Minute, ErrorLog: errorLog,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			if secured, ok := conn.(*tls.Conn); ok {
 				conn = secured.NetConn()
@@ -50,8 +47,6 @@ func NewServer(config Config, errorLog *log.Logger) *http.Server {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
 	}
-	server.RegisterOnShutdown(drain)
-	return server
 }
 
 // admit reports whether a request has a token. If it has, its connection may stay. Otherwise that ends with the answer.

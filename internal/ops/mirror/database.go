@@ -49,21 +49,13 @@ type database struct {
 }
 
 // send waits for the last script, and starts the next. None runs after one has failed.
-func (d *database) send(ctx context.Context) error { return d.sendThen(ctx, func() {}) }
-
-// sendThen also calls a function once the script has succeeded.
-func (d *database) sendThen(ctx context.Context, done func()) error {
+func (d *database) send(ctx context.Context) error {
 	if err := d.wait(); err != nil {
 		return err
 	}
 	sent := d.next
 	d.next = nil
-	d.running.Go(func() {
-		d.failure = sent.run(ctx, link{d.conn.PgConn(), d.patience.limit(time.Now())})
-		if d.failure == nil {
-			done()
-		}
-	})
+	d.running.Go(func() { d.failure = sent.run(ctx, link{d.conn.PgConn(), d.patience.limit(time.Now())}) })
 	return nil
 }
 
@@ -181,7 +173,7 @@ func (d *database) begin() {
 }
 
 // commit saves the sieve together with all that it has let through.
-func (d *database) commit(ctx context.Context, s *sieve, done func()) error {
+func (d *database) commit(ctx context.Context, s *sieve) error {
 	var progress bytes.Buffer
 	if err := gob.NewEncoder(&progress).Encode(s); err != nil {
 		return err
@@ -194,7 +186,7 @@ func (d *database) commit(ctx context.Context, s *sieve, done func()) error {
 	}
 	d.next.add("COMMIT")
 	d.inTransaction = false
-	return d.sendThen(ctx, done)
+	return d.send(ctx)
 }
 
 // forgetState deletes a ledger's records and balances, including those whose keys are quoted.

@@ -54,7 +54,7 @@ func (ts tables) save(height uint64, deal client.Deal) error {
 		At: client.Moment{Height: height, Time: at, Cursor: client.Cursor{Height: height}}, Deals: []client.Deal{deal},
 	})
 	ts.write(s.sift())
-	return ts.commit(ts.Context(), s, func() {})
+	return ts.commit(ts.Context(), s)
 }
 
 func (ts tables) expect(query, want string) {
@@ -118,7 +118,7 @@ func (ts tables) run(sql string) {
 func (ts tables) saveParts(parts ...*part) {
 	ts.Helper()
 	ts.write(&sifted{parts: parts})
-	if err := cmp.Or(ts.commit(ts.Context(), new(sieve), func() {}), ts.wait()); err != nil {
+	if err := cmp.Or(ts.commit(ts.Context(), new(sieve)), ts.wait()); err != nil {
 		ts.Fatal(err)
 	}
 }
@@ -306,7 +306,7 @@ func TestOutsideAMissingPartIsInSplitsUntilItComes(t *testing.T) {
 		{"cash", &wire.StreamCount{Received: 1}, nil, "(cashfalse)"}, {"cash", &wire.StreamCount{Received: 2}, nil, "(none)"},
 	} {
 		ts.write(s.block(step.ledger, step.count, step.deals...))
-		if err := cmp.Or(ts.commit(t.Context(), s.sieve, func() {}), ts.wait()); err != nil {
+		if err := cmp.Or(ts.commit(t.Context(), s.sieve), ts.wait()); err != nil {
 			t.Fatal(err)
 		}
 		ts.expect(splits, step.want)

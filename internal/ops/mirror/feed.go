@@ -51,7 +51,7 @@ func (p *pass) follow(ctx context.Context, ledger string, from client.Cursor) *f
 	p.readers.Go(func() {
 		err := read()
 		if codeOf(err) == client.CodeUnacceptedCut {
-			p.warn("Waiting: %v", err)
+			p.Note("Waiting: %v", err)
 		}
 		for ; codeOf(err) == client.CodeUnacceptedCut && ctx.Err() == nil; err = read() {
 			sleep(ctx, retryAfter)

@@ -65,39 +65,6 @@ type Config struct {
 	Alone []string
 	// Note is told what the user should know. It is called on several goroutines.
 	Note func(format string, args ...any)
-	// Warn, if it is not nil, is told in its place of what has gone wrong.
-	Warn func(format string, args ...any)
-	// Monitor may be nil.
-	Monitor Monitor
-}
-
-func (c Config) warn(format string, args ...any) {
-	if c.Warn == nil {
-		c.Note(format, args...)
-	} else {
-		c.Warn(format, args...)
-	}
-}
-
-// Monitor is told how a mirror fares, on several goroutines.
-type Monitor interface {
-	// Committed is told of each transaction that the database has committed.
-	Committed(Progress)
-	// Failed is told why the mirror begins again.
-	Failed(error)
-}
-
-// Progress is how far the tables have come.
-type Progress struct {
-	// Level means that every ledger had been read to its end.
-	Level   bool
-	Ledgers map[string]LedgerProgress
-}
-
-// LedgerProgress is the last block that has been read of one ledger.
-type LedgerProgress struct {
-	Height uint64
-	Time   time.Time
 }
 
 // Run mirrors until the context ends, or something fails that waiting cannot put right.
@@ -136,10 +103,7 @@ func Run(ctx context.Context, config Config) error {
 		case errors.Is(err, errOvertaken):
 			config.Note("Another mirror has this schema. Waiting to take over from it.")
 		default:
-			config.warn("Trying again: %v", err)
-		}
-		if config.Monitor != nil {
-			config.Monitor.Failed(err)
+			config.Note("Trying again: %v", err)
 		}
 		last = err
 		sleep(ctx, retryAfter)
@@ -260,7 +224,7 @@ func (p *pass) step(ctx context.Context) error {
 	if p.sieve.Begun && !p.sieve.whole() {
 		return p.db.send(ctx)
 	}
-	if err := p.db.commit(ctx, p.sieve, p.announcement(caughtUp)); err != nil {
+	if err := p.db.commit(ctx, p.sieve); err != nil {
 		return err
 	}
 	if caughtUp && !p.level {
@@ -272,18 +236,6 @@ func (p *pass) step(ctx context.Context) error {
 	}
 	p.unsaved, p.level = false, caughtUp
 	return nil
-}
-
-// announcement returns what tells the monitor of the present progress.
-func (p *pass) announcement(level bool) func() {
-	if p.Monitor == nil {
-		return func() {}
-	}
-	progress := Progress{Level: level, Ledgers: map[string]LedgerProgress{}}
-	for name, l := range p.sieve.Lanes {
-		progress.Ledgers[name] = LedgerProgress{l.Cursor.Height, l.Time}
-	}
-	return func() { p.Monitor.Committed(progress) }
 }
 
 // take moves a ledger's blocks from its feed to the sieve.
@@ -322,13 +274,13 @@ func (p *pass) take(ctx context.Context, ledger string) error {
 	if !p.SkipPruned {
 		return fmt.Errorf("%w. With --skip-pruned, the mirror goes on without those deals", err)
 	}
-	p.warn("The deals of %s from height %d on have been pruned, and some will be missing.", ledger, l.Cursor.Height+1)
+	p.Note("The deals of %s from height %d on have been pruned, and some will be missing.", ledger, l.Cursor.Height+1)
 	p.sieve.skip(ledger)
 	return nil
 }
 
 func (p *pass) undo(ctx context.Context, ledger string, from client.Cursor) error {
-	p.warn("A cut has lost the blocks of %s from height %d on. Their rows are being removed.", ledger, from.Height)
+	p.Note("A cut has lost the blocks of %s from height %d on. Their rows are being removed.", ledger, from.Height)
 	p.db.forgetState(ledger)
 	undone, err := p.db.undo(ctx, ledger, from.Height)
 	if err == nil {
