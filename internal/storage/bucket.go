@@ -14,7 +14,6 @@ import (
 	"strings"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/encrypt"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
@@ -30,8 +29,6 @@ const (
 type bucket struct {
 	client       *minio.Client
 	name, prefix string
-	// encryption is what each write asks of the server, or nil.
-	encryption encrypt.ServerSide
 }
 
 func openBucket(location, credentialsFile string) (*bucket, error) {
@@ -46,10 +43,6 @@ func openBucket(location, credentialsFile string) (*bucket, error) {
 	query := address.Query()
 	region := cmp.Or(query.Get("region"), s3utils.GetRegionFromURL(*address), usualRegion)
 	query.Del("region")
-	encryption, err := takeEncryption(query)
-	if err != nil {
-		return nil, err
-	}
 	name, prefix, _ := strings.Cut(strings.Trim(address.Path, "/"), "/")
 	if address.Scheme != "https" && address.Scheme != "http" || len(query) > 0 || s3utils.CheckValidBucketName(name) != nil {
 		return nil, fmt.Errorf("%s is not the address of a server and a bucket, %s", location, example)
@@ -70,30 +63,13 @@ func openBucket(location, credentialsFile string) (*bucket, error) {
 		return nil, fmt.Errorf("%s: %w", location, err)
 	}
 	client.SetS3EnableDualstack(false)
-	return &bucket{client, name, prefix, encryption}, nil
-}
-
-// takeEncryption removes from an address's query the server-side encryption that it names, which a bucket's policy may demand.
-func takeEncryption(query url.Values) (encrypt.ServerSide, error) {
-	defer query.Del("encryption")
-	defer query.Del("kms_key")
-	switch kind := query.Get("encryption"); {
-	case kind == "aws:kms":
-		return encrypt.NewSSEKMS(query.Get("kms_key"), nil)
-	case kind == "AES256" && !query.Has("kms_key"):
-		return encrypt.NewSSE(), nil
-	case query.Has("encryption") || query.Has("kms_key"):
-		return nil, errors.New("the storage's address may have encryption=AES256, or encryption=aws:kms with or without a kms_key")
-	}
-	return nil, nil //nolint:nilnil // The library takes nil for no header.
+	return &bucket{client, name, prefix}, nil
 }
 
 // put does not sign an empty body, which the library would then send in chunks, with no length.
 func (b *bucket) put(ctx context.Context, name string, data []byte) error {
 	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)),
-		minio.PutObjectOptions{
-			DisableMultipart: true, SendContentMd5: true, DisableContentSha256: len(data) == 0, ServerSideEncryption: b.encryption,
-		})
+		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: len(data) == 0})
 	return err
 }
 

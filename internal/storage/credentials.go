@@ -29,11 +29,10 @@ func (k *keysInFile) read() error {
 		return err
 	}
 	words := strings.Fields(withoutByteOrderMark(text))
-	if len(words) != 2 && len(words) != 3 {
-		return fmt.Errorf("%s must hold two words, the access key and the secret key, or three with a session token", k.file)
+	if len(words) != 2 {
+		return fmt.Errorf("%s must hold two words, the access key and the secret key", k.file)
 	}
 	k.Value = credentials.Value{AccessKeyID: words[0], SecretAccessKey: words[1], SignerType: credentials.SignatureV4}
-	k.SessionToken = strings.Join(words[2:], "")
 	return nil
 }
 

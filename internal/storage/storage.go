@@ -26,7 +26,7 @@ const MostBytes = 256 << 20
 type Config struct {
 	// Location is a folder that exists, or an address such as https://s3.example/bucket/prefix?region=eu-west-1.
 	Location string
-	// CredentialsFile holds the access key and the secret key for an address, and any session token, with white space between them.
+	// CredentialsFile holds the access key and the secret key for an address, with white space between them.
 	CredentialsFile string
 	// KeyFile, if it is set, holds a key of the age format. With its public half alone, objects can be written but not read.
 	KeyFile string
