@@ -48,8 +48,6 @@ func TestOperatorsSeeWhatAPartitionStrands(t *testing.T) {
 	u := user{t, "-n " + dir}
 	u.awaitHealth()
 	u.run("in-doubt").says("None")
-	u.run("health west --can-stop 3 --wait 1m").says("west goes on without west-v3 (seat 3)")
-	u.try("health --can-stop 3").exits(2).says("several ledgers")
 
 	u.run(`call west/wallet.pay {"ledger":"east","amount":1} --as alice`)
 	u.run("devnet delay 200 ledgers")
@@ -78,7 +76,6 @@ func TestOperatorsSeeWhatAPartitionStrands(t *testing.T) {
 	u.run("devnet kill west 4")
 	u.run("devnet split west")
 	u.try("health").exits(1).says("6/7", "west-v4 (seat 4", "west: has certified no block")
-	u.await("do not stop west-v0 (seat 0 of west)", "health --can-stop west-v0").exits(1).says("west-v4 (seat 4) is not ready")
 
 	// The time of west now stands still, and its holds grow older all the same.
 	var stranded struct {

@@ -21,7 +21,6 @@ const firstHealthPause, lastHealthPause = 250 * time.Millisecond, 2 * time.Secon
 
 func (app App) healthCommand() *cobra.Command {
 	var wait time.Duration
-	var toStop string
 	command := &cobra.Command{
 		Use:   "health [LEDGER...]",
 		Short: "Show the health of every ledger, or of some",
@@ -31,14 +30,10 @@ With no key it shows the validators. A member's or an operator's key adds what i
 A member's also has each ledger make a block, to prove that it can.
 Validators' warnings are always shown, and count as problems once more validators of a ledger than may lie have any
 but that of a disk which is filling. Observers are listed too, and what is wrong with them is only ever a warning.
-So are slow disks, a lack of CPU, lossy links and overload, which are named too.
-
-With --can-stop it says only whether the ledger would go on without one validator, and exits with 1 if it would not.`,
-		Example: app.examples("health", "health cash --validator /srv/calltree/cash --wait 5m --json",
-			"health cash --can-stop 3 --wait 10m"),
+So are slow disks, a lack of CPU, lossy links and overload, which are named too.`,
+		Example: app.examples("health", "health cash --validator /srv/calltree/cash --wait 5m --json"),
 	}
 	command.Flags().DurationVar(&wait, "wait", 0, "wait this long for the problems to end")
-	command.Flags().StringVar(&toStop, "can-stop", "", "say whether it is safe to stop this `seat`, by name or number")
 	asJSON := jsonFlag(command)
 	command.RunE = app.operatorFlags(command).run(func(ctx context.Context, s *session, ledgers []string) error {
 		for i, name := range ledgers {
@@ -50,9 +45,6 @@ With --can-stop it says only whether the ledger would go on without one validato
 		all := len(ledgers) == 0
 		if all {
 			ledgers = s.Trust().Ledgers()
-		}
-		if command.Flags().Changed("can-stop") {
-			return s.canStop(ctx, ledgers, toStop, wait, *asJSON)
 		}
 		asker, err := s.optionalAsker()
 		if err != nil {

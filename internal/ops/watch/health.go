@@ -77,8 +77,6 @@ type Health struct {
 	TurnedAway error `json:"-"`
 
 	answers, closed bool
-	// reports are by seat, and nil for one that has not answered.
-	reports []*wire.HealthResponse
 	// entered has the digest of the latest cut of each validator that has named one.
 	entered map[string][]byte
 }
@@ -187,7 +185,6 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 	h.Up = make([]bool, set.Seats())
 	var answering []*wire.HealthResponse
 	for seat, reply := range replies {
-		h.reports = append(h.reports, reply.value)
 		switch h.Up[seat] = reply.err == nil; {
 		case reply.err != nil:
 			h.problem("%s (seat %d, %s) does not answer", reply.from.Name, seat, reply.from.ApiAddress)

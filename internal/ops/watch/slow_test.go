@@ -91,29 +91,3 @@ func TestALiarIsNotTheOnlySeatThatIsReady(t *testing.T) {
 	require.NotContains(t, health.Seats, true)
 	require.Contains(t, health.Problems, "v2 (seat 2) says that it is ready, which too few others bear out")
 }
-
-func TestASeatCanStopOnlyIfALinkedQuorumIsLeft(t *testing.T) {
-	type reports = []*wire.HealthResponse
-	for name, c := range map[string]struct {
-		change func(reports)
-		want   string
-	}{
-		"all is well":          {func(reports) {}, "1 <nil>"},
-		"one other is down":    {func(r reports) { r[1] = nil }, "0 <nil>"},
-		"it is down itself":    {func(r reports) { r[0], r[1] = nil, nil }, "0 <nil>"},
-		"its own links are":    {func(r reports) { r[0].Unlinked = []string{"v1", "v2", "v3"} }, "1 <nil>"},
-		"one other is cut off": {func(r reports) { r[6].Unlinked = []string{"v1", "v2", "v3"} }, "0 <nil>"},
-		"two others are down":  {func(r reports) { r[1], r[2] = nil, nil }, "v1 (seat 1) is not ready; v2 (seat 2) is not ready"},
-		"one is, and a link":   {func(r reports) { r[1], r[4].Unlinked = nil, []string{"v3"} }, "v3 (seat 3) has no link to v4"},
-		"it relays for two": {func(r reports) {
-			r[1], r[4].Links = nil, []*wire.LinkStatus{{Ledger: "cash", To: "v3", Via: "v0"}}
-		}, "has no link"},
-		"it alone reaches a peer": {func(r reports) {
-			for _, other := range r[1:] {
-				other.Unreachable = []string{"fx"}
-			}
-		}, "none of the others reaches fx"},
-	} {
-		require.Contains(t, fmt.Sprint(judged(c.change).Spare(0)), c.want, name)
-	}
-}
