@@ -16,7 +16,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 )
@@ -152,7 +151,6 @@ func testGateway(u user) {
 	before := bob.get("/v1/values?key=west/wallet/of/bob&key=east/wallet/of/bob", 200)["values"].([]any)[0]
 	unchanged := auditor.get("/v1/changes?ledger=west&from=now", 200)["cursor"]
 	testGatewayCalls(alice)
-	testGatewayTellsTheAllowance(alice)
 	testGatewayDrafts(alice, bob)
 	testGatewayEvents(alice)
 	testAQuietStreamMovesOn(bob)
@@ -203,28 +201,6 @@ func testGatewayCalls(c caller) {
 	c.want(at(c.post("/v1/verify", receipt, 200)["entries"].([]any)[0], "call", "id"), "g+1")
 	c.post("/v1/verify", strings.Replace(receipt, "{", "{"+strings.Repeat(" ", 2<<20), 1), 200) // Handovers can make it so long.
 	c.post("/v1/verify", strings.Replace(receipt, `"east"`, `"west"`, 1), 400)
-}
-
-// lastHeader keeps the header of the last answer.
-type lastHeader struct{ http.Header }
-
-func (h *lastHeader) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := http.DefaultTransport.RoundTrip(request)
-	if err == nil {
-		h.Header = response.Header
-	}
-	return response, err
-}
-
-func testGatewayTellsTheAllowance(c caller) {
-	var last lastHeader
-	c.client = &http.Client{Transport: &last}
-	c.post("/v1/calls", payment7("g+1", ""), 200)
-	if allowance, err := strconv.Atoi(last.Get("Calltree-Allowance")); err != nil || allowance < 100 {
-		c.Errorf("an idle root allows %q calls", last.Get("Calltree-Allowance"))
-	}
-	c.post("/v1/calls", `{"id":"nowhere","method":"north/wallet.pay"}`, 400)
-	c.want(last.Values("Calltree-Allowance"), "[]")
 }
 
 func testGatewayDrafts(alice, bob caller) {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -83,24 +82,11 @@ func (g *gateway) deliver(r *request, call client.Call) (any, error) {
 		call.Signers = []client.Signer{r.signer}
 	}
 	shown, certified, err := view.Follow(r.ctx, g.Client, call, !saved)
-	g.tellAllowance(r, call)
 	if booked && err == nil {
 		err = shown.AwaitBooking(r.ctx, g.Client, r.signer)
 	}
 	shown.ID = cmp.Or(shown.ID, call.ID)
 	return withReceipt(shown, certified, wantsReceipt), err
-}
-
-// tellAllowance says in a header how many undecided calls of the call's submitter its root takes through this gateway.
-func (g *gateway) tellAllowance(r *request, call client.Call) {
-	method, submitter := call.Method, r.signer.Name
-	if call.Draft != nil {
-		method, submitter = call.Draft.Call().Method, call.Draft.Call().Signers[0]
-	}
-	root, _, _ := strings.Cut(method, "/")
-	if allowance := g.Client.Allowance(root, submitter); allowance > 0 {
-		r.lines.Header().Set("Calltree-Allowance", strconv.Itoa(allowance))
-	}
 }
 
 func (g *gateway) status(r *request) (any, error) {

@@ -108,10 +108,6 @@ export class Courier {
     return this.trust.latestCut(this.ledger)?.number ?? 0;
   }
 
-  allowance(submitter: string): number | undefined {
-    return this.#backlog.allowance(submitter);
-  }
-
   /** Throws if the ledger has had a cut that has not been accepted. */
   checkAccepted(): void {
     const unaccepted = this.trust.unaccepted(this.ledger);
