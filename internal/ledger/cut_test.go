@@ -175,7 +175,7 @@ func TestAFalseProofHidesNoTrueOne(t *testing.T) {
 		{Taken: &ledgerpb.Record{Commits: []*ledgerpb.Commit{junk, {}}}},
 		{Done: &ledgerpb.Done{}},
 	} {
-		lie.Levelling = append(lie.Levelling, testbed.Encode(step), []byte("\xff"))
+		lie.Levelling = append(lie.Levelling, testbed.Encode(step), bytesField(999, []byte("\xff")))
 	}
 	w.block(a, &wire.Payload{Deliveries: []*wire.Delivery{a.Forged("b", [][]byte{testbed.Encode(lie)})}})
 	w.accept(file, "c", "d")

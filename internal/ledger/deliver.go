@@ -25,16 +25,19 @@ func (l *Ledger) deliver(block *Block) {
 		fits := func(batch *stream.Inbound) bool {
 			from.consuming = from.Received + 1
 			from.takenLog.turnTo(from.consuming)
-			if l.levellingWith(from).waits(batch) {
+			if l.levellingWith(from).waits(batch) || !l.mayNameStrays(from, batch) {
 				return false
 			}
 			l.noteCommits(from, batch)
 			return l.roomFor(from, batch)
 		}
-		before, chain := from.Received, from.ReceivedChain
+		before, chain, stopped := from.Received, from.ReceivedChain, from.Unreadable != 0
 		waits := func(batch *stream.Inbound) bool { return l.waitsForStamp(from, batch) }
 		decoded := from.Consume(parcel, waits, fits, func(batch *stream.Inbound) { l.receive(from, parcel, batch) })
 		from.consuming = 0
+		if from.Unreadable != 0 {
+			l.stopAtUnreadable(from, stopped)
+		}
 		if from.trees.fences > 0 {
 			decoded += l.readBehindFence(from, parcel)
 		}

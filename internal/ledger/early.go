@@ -35,8 +35,7 @@ func (l *Ledger) declineWork(from *peer, batch *stream.Inbound) {
 		}
 	}
 	for i := range batch.CallCount() {
-		call := l.calls.Read(batch, i)
-		if call != nil {
+		if call := l.readCall(from, batch, i); call != nil {
 			l.onCall(from, call, l.clocksDiffer(from.Peer(), l.name))
 		}
 	}

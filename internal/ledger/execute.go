@@ -172,7 +172,7 @@ func (l *Ledger) closeBlock(result *Result) {
 		p.sentLog.flush()
 		p.takenLog.flush()
 		p.makeUpForJam()
-		p.tellFates()
+		p.tellFates(l.format())
 	}
 	sealed := make([][]Batch, len(l.peers))
 	l.spread(len(l.peers), func(_, n int) {

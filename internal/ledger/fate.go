@@ -36,6 +36,8 @@ type fates struct {
 	weight int
 	// dropped are the peer's commits that the present block has not applied, because they had been settled as aborts.
 	dropped []uint64
+	// strays are those that it has not applied because they found no tree.
+	strays []uint64
 	// spent has the keys of the ids of the settled commits.
 	spent map[string]bool
 	// noted are the commits of the parcel in hand that are to be kept with its certificate.
@@ -195,19 +197,22 @@ func (f *fates) forget(finished []uint64) {
 
 // tellFates ends the block's batches for a peer. The dropped commits come last, so that they are in the very batch that
 // acknowledges them.
-func (p *peer) tellFates() {
+func (p *peer) tellFates(format uint32) {
 	f := &p.fates
-	if p.Filling() == p.Sent && len(f.dropped) == 0 {
+	if p.Filling() == p.Sent && len(f.dropped)+len(f.strays) == 0 {
 		return
 	}
 	for serials := range slices.Chunk(f.Finished, finishedTogether) {
 		batch := p.Open(serialBytes * len(serials))
 		batch.Finished = append(batch.Finished, serials...)
 	}
-	if len(f.dropped) > 0 {
-		p.Open(serialBytes * len(f.dropped)).Dropped = f.dropped
+	switch dropped := slices.Concat(f.dropped, f.strays); {
+	case len(dropped) > finishedTogether && rule.StrayCommitsNamed.In(format):
+		p.OpenEmpty(serialBytes * len(dropped)).Dropped = dropped
+	case len(dropped) > 0:
+		p.Open(serialBytes * len(dropped)).Dropped = dropped
 	}
-	f.Finished, f.dropped = f.Finished[:0], nil
+	f.Finished, f.dropped, f.strays = f.Finished[:0], nil, nil
 }
 
 // finishedTogether is far less than what a batch may pass its usual size by.

@@ -41,7 +41,7 @@ func (l *Ledger) Inspect() *wire.Inspection {
 			MayBeStranger: l.mayBeStranger(p), HeardBefore: l.has(rule.StrangersExcused) && p.heardBefore(),
 			Unvouched: !p.Expelled && l.unvouched(p),
 		}
-		if l.levellingWith(p).isHeldBack() { // Neither its clocks nor its links are to blame.
+		if l.levellingWith(p).isHeldBack() || p.Unreadable != 0 { // Neither its clocks nor its links are to blame.
 			state.WaitsUntilMs, state.Suspected = 0, false
 		}
 		inspection.Peers = append(inspection.Peers, state)

@@ -7,9 +7,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/internal/protocol/rule"
-	"harbourline.example/calltree/internal/protocol/untrusted"
 )
 
 // When either of two ledgers has had a cut, their streams restart, and all that was in flight is thrown away. Calls, results and
@@ -247,8 +245,7 @@ func (v levelling) hear(encoded []byte) {
 		v.l.meter.spent += operationSteps + len(encoded)/bytesPerStep
 	}
 	step, r := new(ledgerpb.Levelling), v.Restart
-	encoded = released.Hide(v.l.format(), encoded, step)
-	if (untrusted.Options{DiscardUnknown: true, SmallParts: limits.RecordBytes}).Unmarshal(encoded, step) != nil {
+	if stream.ReadStep(v.l.format(), encoded, step) != nil {
 		return
 	}
 	switch {

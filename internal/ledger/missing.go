@@ -17,7 +17,7 @@ import (
 
 // absent reports whether trees cannot count on a peer.
 func (p *peer) absent() bool {
-	return p.Suspected || p.Expelled || p.Unnamed || p.Jammed() || p.Restart != nil
+	return p.Suspected || p.Expelled || p.Unnamed || p.Jammed() || p.Restart != nil || p.Unreadable != 0
 }
 
 // outOfReach reports whether a root's decision could not be counted on to come.

@@ -25,6 +25,8 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 	if l.has(rule.LagsMeasured) {
 		from.NoteTime(parcel, l.clock.TimeMs) // Before this batch's votes decide anything.
 	}
+	l.noteUnread(from, batch.Unread)
+	l.noteStrays(from, batch)
 	l.takeCommits(from, batch)
 	for _, step := range batch.Levelling {
 		l.levellingWith(from).hear(step)
@@ -50,8 +52,7 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 
 func (l *Ledger) takeWork(from *peer, parcel stream.Certified, batch *stream.Inbound) {
 	l.takeAll(inputs{kind: &l.strides.calls, count: batch.CallCount(), warm: batch.WarmCalls, take: func(on *strand, i int) {
-		call := on.calls.Read(batch, i)
-		if call != nil {
+		if call := on.readCall(from, batch, i); call != nil {
 			on.onCall(from, call, nil)
 			on.settle()
 		}

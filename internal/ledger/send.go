@@ -7,6 +7,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
@@ -15,8 +16,8 @@ import (
 // A message counts as its size and this much more, which also covers what it takes once decoded. A serial counts as the
 // most that it can take with its count of votes.
 const (
-	messageBytes = 256
-	hopBytes     = 64
+	messageBytes = stream.MessageBytes
+	hopBytes     = stream.PartBytes
 	serialBytes  = 16
 )
 

@@ -339,8 +339,9 @@ func TestAResultWithManyHopsIsDropped(t *testing.T) {
 	w.wantCommitted("t")
 }
 
-func TestABatchThatCannotBeReadDoesNotStopItsStream(t *testing.T) {
+func TestInFormatSevenABatchThatCannotBeReadDoesNotStopItsStream(t *testing.T) {
 	w := newWorld(t, "", nil)
+	w.upgrade(7)
 	d := newRogue(w)
 	swarm := testbed.Encode(&ledgerpb.Batch{Version: limits.Version, Calls: slices.Repeat([]*ledgerpb.Call{{}}, 500_000)})
 	uncounted := testbed.Encode(&ledgerpb.Batch{Version: limits.Version, Commits: []uint64{1}})

@@ -62,7 +62,7 @@ func (l *trees) report() {
 				p.Secrets = append(p.Secrets, vote.Secret)
 			}
 			l.mayDepend(root)
-			root.Send(&ledgerpb.Batch{Votes: []*ledgerpb.Vote{vote}}, messageBytes)
+			root.SendVote(l.format(), vote)
 			p.charge(-len(p.Trace))
 			p.Votes++
 			p.owner.Votes, p.Tally, p.Trace, p.Known = p.Votes, 0, nil, true

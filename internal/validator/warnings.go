@@ -63,6 +63,7 @@ func (n *node) warnings() []string {
 	if r.driver.CaughtUp() {
 		warnings = append(warnings, clockWarnings(r.driver.View(), n.Clock(), r.driver.KeepsUp(), ahead)...)
 		warnings = append(warnings, settlementWarnings(r.driver.View())...)
+		warnings = append(warnings, streamWarnings(r.driver.View())...)
 		warnings = append(warnings, portWarnings(r.driver.View().Ports)...)
 		warnings = append(warnings, timerWarnings(r.driver.View().Timers)...)
 		if n.lacksBLSKey(r.driver.View()) {

@@ -862,7 +862,16 @@ type Stream struct {
 	// How many of the peer's cuts a deposit shows that lost blocks had accepted.
 	DepositedCuts uint32 `protobuf:"varint,88,opt,name=deposited_cuts,json=depositedCuts,proto3" json:"deposited_cuts,omitempty"`
 	// From format 7: the peer is a founder, and this ledger has joined later and has yet to name it in a proposal.
-	Unnamed       bool `protobuf:"varint,110,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	Unnamed bool `protobuf:"varint,110,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	// From format 8: the peer's next batch, if its commits cannot be read. The stream stands still there.
+	Unreadable uint64 `protobuf:"varint,160,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// From format 8: how many of the peer's messages could not be read, and the time of the latest.
+	Unread   uint64 `protobuf:"varint,161,opt,name=unread,proto3" json:"unread,omitempty"`
+	UnreadMs int64  `protobuf:"varint,162,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`
+	// From format 8: how many of the peer's commits have found no tree, and the serial and the time of the latest.
+	Strays        uint64 `protobuf:"varint,163,opt,name=strays,proto3" json:"strays,omitempty"`
+	StraySerial   uint64 `protobuf:"fixed64,164,opt,name=stray_serial,json=straySerial,proto3" json:"stray_serial,omitempty"`
+	StrayMs       int64  `protobuf:"varint,165,opt,name=stray_ms,json=strayMs,proto3" json:"stray_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,6 +1240,48 @@ func (x *Stream) GetUnnamed() bool {
 		return x.Unnamed
 	}
 	return false
+}
+
+func (x *Stream) GetUnreadable() uint64 {
+	if x != nil {
+		return x.Unreadable
+	}
+	return 0
+}
+
+func (x *Stream) GetUnread() uint64 {
+	if x != nil {
+		return x.Unread
+	}
+	return 0
+}
+
+func (x *Stream) GetUnreadMs() int64 {
+	if x != nil {
+		return x.UnreadMs
+	}
+	return 0
+}
+
+func (x *Stream) GetStrays() uint64 {
+	if x != nil {
+		return x.Strays
+	}
+	return 0
+}
+
+func (x *Stream) GetStraySerial() uint64 {
+	if x != nil {
+		return x.StraySerial
+	}
+	return 0
+}
+
+func (x *Stream) GetStrayMs() int64 {
+	if x != nil {
+		return x.StrayMs
+	}
+	return 0
 }
 
 type SentBatch struct {
@@ -3551,7 +3602,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x0emembers_stored\x18< \x01(\bR\rmembersStored\x12,\n" +
 	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x128\n" +
 	"\vheld_timers\x18P \x01(\v2\x17.calltree.v1.HeldTimersR\n" +
-	"heldTimers\"\xb1\x0e\n" +
+	"heldTimers\"\xe2\x0f\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3607,7 +3658,15 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\tdeposited\x18V \x01(\x04R\tdeposited\x12\x16\n" +
 	"\x06forges\x18W \x01(\bR\x06forges\x12%\n" +
 	"\x0edeposited_cuts\x18X \x01(\rR\rdepositedCuts\x12\x18\n" +
-	"\aunnamed\x18n \x01(\bR\aunnamed\"\xa2\x01\n" +
+	"\aunnamed\x18n \x01(\bR\aunnamed\x12\x1f\n" +
+	"\n" +
+	"unreadable\x18\xa0\x01 \x01(\x04R\n" +
+	"unreadable\x12\x17\n" +
+	"\x06unread\x18\xa1\x01 \x01(\x04R\x06unread\x12\x1c\n" +
+	"\tunread_ms\x18\xa2\x01 \x01(\x03R\bunreadMs\x12\x17\n" +
+	"\x06strays\x18\xa3\x01 \x01(\x04R\x06strays\x12\"\n" +
+	"\fstray_serial\x18\xa4\x01 \x01(\x06R\vstraySerial\x12\x1a\n" +
+	"\bstray_ms\x18\xa5\x01 \x01(\x03R\astrayMs\"\xa2\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +

@@ -802,6 +802,49 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StrayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrayMs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.StraySerial != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StraySerial))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xa1
+	}
+	if m.Strays != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Strays))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.UnreadMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadMs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.Unread != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unread))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.Unreadable != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unreadable))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Unnamed {
 		i--
 		if m.Unnamed {
@@ -3885,6 +3928,24 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.Unnamed {
 		n += 3
+	}
+	if m.Unreadable != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unreadable))
+	}
+	if m.Unread != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unread))
+	}
+	if m.UnreadMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadMs))
+	}
+	if m.Strays != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Strays))
+	}
+	if m.StraySerial != 0 {
+		n += 10
+	}
+	if m.StrayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StrayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8184,6 +8245,111 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unnamed = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unreadable", wireType)
+			}
+			m.Unreadable = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unreadable |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unread", wireType)
+			}
+			m.Unread = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unread |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 162:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadMs", wireType)
+			}
+			m.UnreadMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 163:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Strays", wireType)
+			}
+			m.Strays = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Strays |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 164:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StraySerial", wireType)
+			}
+			m.StraySerial = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StraySerial = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 165:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrayMs", wireType)
+			}
+			m.StrayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StrayMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,6 +16,8 @@ import (
 type Inbound struct {
 	// The message has no calls.
 	*ledgerpb.Batch
+	// Unread counts the messages that have been left out as unsound, apart from the calls that a CallReader refuses.
+	Unread              int
 	calls               [][]byte
 	source, destination string
 }
@@ -75,7 +77,7 @@ func (in *Inbound) split(encoded []byte) (err error) {
 	return nil
 }
 
-// fieldsOf yields each field of a regular encoding, with its tag.
+// fieldsOf yields each field of a well-formed encoding, with its tag.
 func fieldsOf(encoded []byte) iter.Seq2[protowire.Number, []byte] {
 	return func(yield func(protowire.Number, []byte) bool) {
 		for len(encoded) > 0 {
@@ -142,7 +144,7 @@ func (p *Parcel) HasCall(is func(*ledgerpb.Call) bool) bool {
 	var reader CallReader
 	for i := range p.decoded {
 		batch, _ := p.open(i)
-		for n := range batch.calls {
+		for n := 0; batch != nil && n < len(batch.calls); n++ {
 			if call := reader.Read(batch, n); call != nil && is(call) {
 				return true
 			}

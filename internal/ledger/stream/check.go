@@ -13,26 +13,32 @@ import (
 )
 
 // Every field that another ledger sends is bounded here, before the ledger sees it. A sound ledger sends nothing that
-// fails, so whatever does is dropped without an answer.
+// fails, so whatever does is dropped without an answer, and counted. Its tree then cannot commit, and ends at its deadline.
 
-// screen drops the messages of a batch that are malformed, apart from its calls, which are judged as they are decoded. A batch of
-// another version loses them all.
+// screen drops the messages of a batch that are malformed, apart from its calls, which are judged as they are decoded.
 func screen(batch *Inbound) *Inbound {
-	if batch.Version != limits.Version || len(batch.Counted) != len(batch.Commits) {
-		return ignored()
+	if !listsCommits(batch) {
+		return ignored() // Only before rule.MessagesReadApart.
 	}
 	if slices.ContainsFunc(batch.Proofs, func(proof []byte) bool { return len(proof) > limits.ProofBytes }) {
 		batch.Proofs = nil
+		batch.Unread++
 	}
+	before := len(batch.Results) + len(batch.Votes) + len(batch.Failures)
 	batch.Results = slices.DeleteFunc(batch.Results, func(r *ledgerpb.Result) bool { return !soundResult(r) })
 	batch.Votes = slices.DeleteFunc(batch.Votes, func(v *ledgerpb.Vote) bool { return !soundTrace(v.Trace) || !soundAsks(v.Asks) })
 	batch.Failures = slices.DeleteFunc(batch.Failures, func(f *ledgerpb.Failure) bool {
 		return !soundFault(f.Fault) || !soundTrace(f.Trace)
 	})
+	batch.Unread += before - len(batch.Results) - len(batch.Votes) - len(batch.Failures)
 	return batch
 }
 
-// ignored stands for a batch that cannot be understood.
+func listsCommits(batch *Inbound) bool {
+	return batch.Version == limits.Version && len(batch.Counted) == len(batch.Commits)
+}
+
+// ignored stands for a batch that is consumed unread.
 func ignored() *Inbound { return &Inbound{Batch: &ledgerpb.Batch{WantsAcknowledgement: true}} }
 
 // soundCall also makes sure that a ledger speaks only for its own contracts.

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -64,22 +63,30 @@ const (
 // certifiedParts is more messages than any sound batch has, however small they are.
 const certifiedParts = limits.LargestBatch / 64
 
-// decode returns nil for a batch that is malformed. Until the batch is certified, it does so too for one that is dense, or
-// that would have to be encoded again.
+var wholeBatch = untrusted.Options{SmallParts: certifiedParts}
+
+// decode returns nil for a batch whose commits cannot be read. Until the batch is certified, it does so too for one that is
+// dense, or that would have to be encoded again.
 func (p *Parcel) decode(encoded []byte, certified bool) *Inbound {
-	if len(encoded) > limits.LargestBatch {
-		return ignored() // It is of format 1.
+	apart := rule.MessagesReadApart.In(p.format)
+	if len(encoded) > limits.LargestBatch || apart && bytes.HasPrefix(encoded, oldBatchStart) {
+		return ignored() // It is of format 1. Its sender sends its commits again when it leaves that format.
 	}
 	message := (*ledgerpb.Batch)(nil)
+	batch := &Inbound{Batch: &ledgerpb.Batch{}, source: p.Header.Ledger, destination: p.head.Destination}
 	var err error
-	encoded = p.inFormat(encoded, message)
-	if certified {
-		encoded, err = untrusted.Options{SmallParts: certifiedParts}.Regular(encoded, message)
-	} else if !(untrusted.Options{}).IsRegular(encoded, message) {
+	switch encoded = p.inFormat(encoded, message); {
+	case certified && apart:
+		encoded, batch.Unread, err = sift(encoded)
+	case certified:
+		encoded, err = wholeBatch.Regular(encoded, message)
+	case !(untrusted.Options{}).IsRegular(encoded, message):
 		return nil
 	}
-	batch := &Inbound{Batch: &ledgerpb.Batch{}, source: p.Header.Ledger, destination: p.head.Destination}
-	if err != nil || batch.split(encoded) != nil {
+	switch {
+	case err != nil || batch.split(encoded) != nil:
+		return nil
+	case apart && !p.decisionsAreSound(batch):
 		return nil
 	}
 	return screen(batch)
@@ -224,9 +231,9 @@ func Certify(checker certify.Checker, parcels []*Parcel, validators Directory) (
 // denseFactor is how many times its size a batch counts for if it is irregular, or too dense to decode on a carrier's word.
 const denseFactor = 16
 
-// Consume hands over the batches of a parcel that come next, up to the first that must wait for its stamp or that does
-// not fit in the block. It takes none if there is a gap, or if the batches are not the ones that the head certifies. It returns
-// the room that it has spent on decoding.
+// Consume hands over the batches of a parcel that come next, up to the first that cannot be read, that must wait for its stamp
+// or that does not fit in the block. It takes none if there is a gap, or if the batches are not the ones that the head certifies.
+// It returns the room that it has spent on decoding.
 func (s *Stream) Consume(certified Certified, waits, fits func(*Inbound) bool, receive func(*Inbound)) (decoded int) {
 	p := certified.parcel
 	links := p.Links(s.Received, s.ReceivedChain)
@@ -237,6 +244,11 @@ func (s *Stream) Consume(certified Certified, waits, fits func(*Inbound) bool, r
 		}
 		batch, cost := p.open(len(p.Batches) - len(links) + i)
 		decoded += cost
+		if batch == nil {
+			s.Unreadable = s.Received + 1
+			break
+		}
+		s.Unreadable = 0
 		if waits(batch) {
 			s.WaitsUntilMs = batch.Stamp
 			break
@@ -261,6 +273,9 @@ func (s *Stream) Preview(certified Certified, see func(*Inbound)) (decoded int) 
 	for n := len(p.Batches) - len(p.Links(s.Received, s.ReceivedChain)); n < len(p.Batches) && decoded < s.Room; n++ {
 		batch, cost := p.open(n)
 		decoded += cost
+		if batch == nil {
+			break
+		}
 		see(batch)
 		s.Previewed = max(s.Previewed, p.First+uint64(n))
 	}
@@ -286,10 +301,14 @@ func (s *Stream) keepCertificate(p *Parcel) {
 	}
 }
 
-// open returns a batch of a certified parcel, and the room that it took to decode it now.
+// open returns a batch of a certified parcel, or nil if its commits cannot be read, and the room that it took to decode it now.
 func (p *Parcel) open(n int) (batch *Inbound, cost int) {
 	if p.decoded[n] != nil {
 		return p.decoded[n], 0
 	}
-	return cmp.Or(p.decode(p.Batches[n], true), ignored()), decodedBytes + denseFactor*len(p.Batches[n])
+	batch = p.decode(p.Batches[n], true)
+	if batch == nil && !rule.MessagesReadApart.In(p.format) {
+		batch = ignored()
+	}
+	return batch, decodedBytes + denseFactor*len(p.Batches[n])
 }

@@ -32,5 +32,5 @@ func (s *Stream) StartAgain(ownCuts uint32, activeMs int64) {
 	s.SentChain, s.ReceivedChain = make([]byte, sha256.Size), make([]byte, sha256.Size)
 	s.Unacknowledged, s.backlog, s.AnsweredAt, s.OwesAcknowledgement, s.Withheld = nil, 0, 0, false, false
 	s.EarlyCommits, s.WaitsUntilMs, s.HeardMs, s.Suspected = 0, 0, activeMs, false
-	s.HeldThrough, s.Previewed = 0, 0
+	s.HeldThrough, s.Previewed, s.Unreadable = 0, 0, 0
 }

@@ -96,6 +96,12 @@ func (s *Stream) Used() bool { return s.Sent > 0 }
 // Open returns the batch to which a serial of about this size must be added. That batch will be number Filling.
 func (s *Stream) Open(size int) *ledgerpb.Batch { return &s.draft(size).Batch }
 
+// OpenEmpty is Open for a list that may fill a batch by itself.
+func (s *Stream) OpenEmpty(size int) *ledgerpb.Batch {
+	s.openBytes = limits.BatchBytes + 1
+	return s.Open(size)
+}
+
 func (s *Stream) draft(size int) *draft {
 	if len(s.open) == 0 || s.openBytes > limits.BatchBytes {
 		s.open, s.openBytes = append(s.open, &draft{start: len(s.messages), end: len(s.messages)}), 0

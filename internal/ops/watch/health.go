@@ -128,6 +128,7 @@ func Compare(report []Health) {
 	compareCuts(report)
 	compareRegistrations(report)
 	compareExpulsions(report)
+	compareExposure(report)
 }
 
 // compareTimes names the ledgers whose time is far from that of the middle one. The time of a ledger with no quorum stands

@@ -36,7 +36,10 @@ func IsOfSlowness(text string) bool {
 // LateTimers begins the warnings about contracts' timers. They hold up nothing either.
 const LateTimers = "timers are late: "
 
-// IsProblem reports whether a warning is of neither kind.
+// UnreadMessages begins the warning of a ledger that has left out messages of a peer's. That costs only their own trees.
+const UnreadMessages = "messages are unsound: "
+
+// IsProblem reports whether a warning is of none of those kinds.
 func IsProblem(warning string) bool {
-	return warning != DiskFilling && !strings.HasPrefix(warning, LateTimers)
+	return warning != DiskFilling && !strings.HasPrefix(warning, LateTimers) && !strings.HasPrefix(warning, UnreadMessages)
 }

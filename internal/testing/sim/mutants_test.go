@@ -29,6 +29,7 @@ var commonMutants = []mutant{
 	{"a signer is only a name", Trust, "receive.go", "!l.acceptsSigner(", "false && !l.acceptsSigner("},
 	{"a younger tree can wound", Seniority, "sweep.go", "blocker.Compare(waiter.Owner.Age) > 0 && ", ""},
 	{"any stamp is believed", Lease, "clock.go", "l.clock.TimeMs+limits.StampSlackMs", "1<<63 - 1"},
+	{"a sound call is not read", Read, "stream/check.go", "depth > 0 &&", "depth > 0 && depth != 2 &&"},
 	{"time is never set back", Unforgeable, "clock.go", "l.seatsFarBehind() >= set.Quorum()", "false"},
 }
 

@@ -263,6 +263,7 @@ func (n *node) endBlock(payload *wire.Payload, result *ledger.Result) {
 		return
 	}
 	if n.healthy() {
+		n.checkDrops(result)
 		n.checkBlock(payload, result)
 		n.checkFormats(result)
 		n.checkChanges(result)

@@ -288,6 +288,7 @@ func (w *world) execute(n *node, r *replica, payload *wire.Payload) {
 			panic(fmt.Sprintf("%s has another block %d after a restart", n.name, result.Header.Height))
 		}
 	}
+	must(0, r.CheckNothingDropped(result, w.formatOfSound))
 	if w.tamper != nil {
 		w.tamper(result)
 	}

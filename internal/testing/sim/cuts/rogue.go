@@ -14,6 +14,16 @@ import (
 // ledger tells it the secrets of that ledger's votes, so it can show a root that has been cut the proof of any commit.
 const rogue = "rogue"
 
+// formatOfSound returns 0 for the rogue.
+func (w *world) formatOfSound(name string) uint32 {
+	for _, n := range w.nodes {
+		if n.name == name {
+			return n.View().Format
+		}
+	}
+	return 0
+}
+
 // lies returns what the faulty ledger has for a replica's next block.
 func (w *world) lies(n *node, r *replica) []*wire.Delivery {
 	peer := r.View().Peers[rogue]
