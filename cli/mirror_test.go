@@ -197,8 +197,8 @@ func TestOutsideAMirrorIsRightAfterACut(t *testing.T) {
 	awaitConnector := startNoting(t, "port run east/core --as alice --network "+dir+" --postgres "+b.URL)
 	awaitConnector("Waiting until the cut has been accepted")
 	u.run("accept %s/east.cut --none", files)
-	awaitConnector("calltree: ") // It has asked again, and there is no such port.
-	b.mirror(dir, "alice")       // It begins while the ledger is closed.
+	awaitConnector(wallets.Name + ": ") // It has asked again, and there is no such port.
+	b.mirror(dir, "alice")              // It begins while the ledger is closed.
 	u.run("propose cut west %s/east.cut --out %[1]s/accept.proposal", files)
 	u.run("devnet approve %s/accept.proposal", files)
 	u.run("enact %s/accept.proposal", files)
