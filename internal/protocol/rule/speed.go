@@ -19,5 +19,10 @@ const (
 	TighterBlocks     Rule = 7 // a leader compresses its blocks with an encoder that finds more, and they expand as before
 )
 
-// QuietShares has a distant validator send its share only to the seats that will join it.
-const QuietShares Rule = 8
+// The rules of format 8 for what validators send each other.
+const (
+	QuietShares   Rule = 8 // a distant validator sends its share only to the seats that will join it
+	QuietVotes    Rule = 8 // it sends its votes only to the leader, and to the seats that have lately made a quorum
+	ToldHoldUps   Rule = 8 // a seat tells the leader how long their link holds each block up
+	ToldOverloads Rule = 8 // a validator that sheds load also says whether its oldest call can still be on time
+)

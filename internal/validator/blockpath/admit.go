@@ -75,9 +75,7 @@ func (t *intake) admit(b Block) {
 	if t.now.Sub(a.judgedAt) < throttle.Period {
 		return
 	}
-	if own := a.throttle.Pressure(t.now); own.Holds && rule.ToldShedding.In(t.view.Format) {
-		t.sendWithin(t.pace.gap(), t.otherSeats(), mesh.Clock, &nodepb.Pulse{Sheds: true, Overloaded: own.Overloaded})
-	}
+	t.tellPressure(a.throttle.Pressure(t.now))
 	var farthest time.Duration
 	for _, p := range t.carrier.peers {
 		if p.out.leader >= 0 {
@@ -90,6 +88,13 @@ func (t *intake) admit(b Block) {
 		Strain: a.strain, Wires: hopsPerTree * (farthest/2 + t.pace.trip),
 		Busy: !t.pace.spare() || a.strain > busyStrain, Places: int(b.Result.View.Limits.GetTrees()),
 	})
+}
+
+func (t *intake) tellPressure(own throttle.Pressure) {
+	if own.Holds && rule.ToldShedding.In(t.view.Format) {
+		pulse := &nodepb.Pulse{Sheds: true, Overloaded: own.Overloaded && rule.ToldOverloads.In(t.view.Format)}
+		t.sendWithin(t.pace.gap(), t.otherSeats(), mesh.Clock, pulse)
+	}
 }
 
 func (t *intake) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {

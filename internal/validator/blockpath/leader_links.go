@@ -39,7 +39,7 @@ type holdUp struct {
 // and a lossy link has lucky ones.
 func (f *fitness) tellLeader() {
 	f.overtaken.endSpell()
-	if f.leads() || f.leader < 0 || !rule.Handicaps.In(f.view.Format) {
+	if f.leads() || f.leader < 0 || !rule.ToldHoldUps.In(f.view.Format) {
 		return
 	}
 	held := f.lossToLeader()

@@ -7,6 +7,7 @@ import (
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // Between distant validators, only a block's votes to notarize are on the path of a deal, and only those of the seats that make
@@ -40,8 +41,12 @@ type hush struct {
 	lullEnds       time.Duration
 }
 
-// quiet reports whether votes take these routes. They come with open slots, so no earlier release meets them.
-func (r *Replica) quiet() bool { return r.slotsAhead() > 0 }
+// quiet reports whether votes take these routes. They wait for a format of their own, so no earlier release meets them.
+func (r *Replica) quiet() bool { return r.slotsAhead() > 0 && r.mayBeQuiet() }
+
+func (r *Replica) mayBeQuiet() bool {
+	return r.othersMayBeAhead() && rule.QuietVotes.In(r.config.Format())
+}
 
 // noteSigners takes a certificate that the leader has made or sent. It need not be true.
 func (r *Replica) noteSigners(proof *simplexpb.Certificate) {
@@ -72,7 +77,7 @@ func (r *Replica) inCore(seat int) bool { return r.shownSlot < r.signedIn[seat]+
 
 // exchangesVotes reports whether this replica and a seat send each other their votes, if they are distant.
 func (r *Replica) exchangesVotes(seat int) bool {
-	return seat == r.Leader() || r.seat == r.Leader() || r.inCore(seat) && r.inCore(r.seat) || !r.othersMayBeAhead()
+	return seat == r.Leader() || r.seat == r.Leader() || r.inCore(seat) && r.inCore(r.seat) || !r.mayBeQuiet()
 }
 
 // lull is somewhat more than a gap, and ends before the followers call the roll (quietAt).

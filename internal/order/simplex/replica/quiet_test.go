@@ -36,6 +36,32 @@ func TestADistantBlockCostsThirtyMessagesAndOneSync(t *testing.T) {
 	})
 }
 
+// A validator of 356aa418 counts every vote itself, and its leader sends no certificate in their place.
+func TestInFormat7EveryDistantSeatIsSentEveryVote(t *testing.T) {
+	w := newWorldOf(1, 7)
+	for seat, n := range w.seats {
+		n.site, n.gap = "LLFFAVV"[seat], 20*time.Millisecond
+	}
+	w.format = 7
+	w.startAll()
+	play(t, w, func(w *world) {
+		for range 3 * coreSlots {
+			w.order()
+		}
+		links := map[[2]*node]bool{}
+		w.filter = func(from, to *node, m *Message) *Message {
+			if m.Notarize != nil {
+				links[[2]*node{from, to}] = true
+			}
+			return m
+		}
+		w.order()
+		if w.run(time.Second); len(links) != 7*6 {
+			t.Errorf("votes crossed %d links", len(links))
+		}
+	})
+}
+
 func TestFarSeatsJoinTheCoreAsSoonAsTheyAreNeededAndLeaveItAfterwards(t *testing.T) {
 	const sites = "LLFFAVV"
 	play(t, quietWorld(sites), func(w *world) {
