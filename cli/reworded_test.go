@@ -36,6 +36,7 @@ func TestReleasesThatWordFaultsDifferentlyCertifyTheSameBlocks(t *testing.T) {
 			c.running[name] = startProgram(t, reworded, nil, "validator", c.path(name))
 		}
 	}
+	c.auditor.awaitHealth()
 	const overdraft = `east/wallet.pay {"ledger":"east","amount":2000000}`
 	for call, words := range map[string]string{
 		overdraft:                                       "is too low",
