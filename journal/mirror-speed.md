@@ -69,7 +69,7 @@ It then wrote an indexed row for each part of a deal, and its lag at 10,000 deal
 | one row for the parts of a deal | 82 | 743 | 2,764 |
 | and plans that ignore the values | 88, 102 | 538, 545 | 2,271, 2,594 |
 
-The whole is too noisy to show the first change by itself. We had guessed that planning was most of the second column, but reading JSON is.
+The whole is too noisy to show the first change by itself, and it was taken back, since [released mirrors have the old table](bugs/upgrade-refuses-mirror.md). We had guessed that planning was most of the second column, but reading JSON is.
 
 ### JSON is read row by row
 

@@ -19,8 +19,9 @@ import (
 //go:embed schema.sql
 var schema string
 
-// layout is the version of the tables and of the saved sieve.
-const layout = 3
+// layout is the version of the tables and of the saved sieve. Members run mirrors of this one, and may replicate their tables to
+// servers that a changed column would stop. testdata has such a mirror, which must go on.
+const layout = 2
 
 // errUnsuitable marks a database that cannot have this mirror.
 var errUnsuitable = errors.New("the database cannot be used")
@@ -241,18 +242,12 @@ func (d *database) undo(ctx context.Context, ledger string, height uint64) (map[
 			SELECT 2, ledger, height, time FROM events WHERE deal = d.deal UNION ALL
 			SELECT 3, split_part(ltrim(key, '"'), '/', 1), height, d.time FROM records WHERE deal = d.deal) AS rest
 		ORDER BY rank, ledger, height LIMIT 1) WHERE ledger = $1 AND height >= $2`, ledger, height)
-	batch.Queue(`WITH lost AS (
-			UPDATE parts SET (ledgers, heights) = (SELECT array_agg(ledger), array_agg(height)
-				FROM unnest(ledgers, heights) AS part (ledger, height) WHERE ledger <> $1 OR height < $2)
-			WHERE $1 = ANY(ledgers) AND $2 <= ANY(heights)
-				AND EXISTS (SELECT FROM unnest(ledgers, heights) AS part (ledger, height) WHERE ledger = $1 AND height >= $2)
-			RETURNING deal)
+	batch.Queue(`WITH lost AS (DELETE FROM parts WHERE ledger = $1 AND height >= $2 RETURNING deal)
 		INSERT INTO lacking (deal, ledger, certain) SELECT DISTINCT deal, $1, true FROM lost
 		ON CONFLICT (deal, ledger) DO UPDATE SET certain = true, batch = NULL`, ledger, height)
-	batch.Queue("DELETE FROM parts WHERE ledgers IS NULL")
 	batch.Queue(`WITH lost AS (DELETE FROM unseen WHERE ledger = $1 AND height >= $2 RETURNING deal)
 		INSERT INTO lacking (deal, ledger, certain) SELECT DISTINCT deal, $1, false FROM lost
-		WHERE NOT EXISTS (SELECT FROM parts WHERE deal = lost.deal AND $1 = ANY(ledgers)) ON CONFLICT DO NOTHING`, ledger, height)
+		WHERE NOT EXISTS (SELECT FROM parts WHERE deal = lost.deal AND ledger = $1) ON CONFLICT DO NOTHING`, ledger, height)
 	batch.Queue("DELETE FROM lacking l WHERE NOT EXISTS (SELECT FROM parts WHERE deal = l.deal)")
 	d.hasLacked = true
 	send := func(ctx context.Context) error { return d.conn.SendBatch(ctx, &batch).Close() }

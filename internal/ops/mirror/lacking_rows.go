@@ -2,25 +2,13 @@ package mirror
 
 // places keeps where each part of a deal across ledgers was, since its other rows may not last until a cut.
 func (s *script) places(parts []*part) {
-	byDeal := map[string]deal{}
+	var rows fields
 	for _, p := range parts {
 		if !p.Local {
-			byDeal[p.Reference] = append(byDeal[p.Reference], p)
+			rows = rows.row(3).uuid(p.Reference).text(p.Ledger).bigint(int64(p.Height))
 		}
 	}
-	var rows, ledgers, heights fields
-	for _, first := range parts { // In this order, the index grows at a few places.
-		d := byDeal[first.Reference]
-		if len(d) == 0 || d[0] != first {
-			continue
-		}
-		ledgers, heights = ledgers[:0], heights[:0]
-		for _, p := range d {
-			ledgers, heights = ledgers.text(p.Ledger), heights.bigint(int64(p.Height))
-		}
-		rows = rows.row(3).uuid(first.Reference).bytes(ledgers.array(texts, len(d))).bytes(heights.array(bigints, len(d)))
-	}
-	s.copy("parts (deal, ledgers, heights)", rows)
+	s.copy("parts (deal, ledger, height)", rows)
 }
 
 func (s *script) unseen(all []unseen) {
@@ -46,7 +34,7 @@ func (s *script) lacks(byDeal map[string][]lack) {
 		s.add(`INSERT INTO lacking SELECT deal, ledger, certain, peer, sent, nullif(batch, 0)
 			FROM unnest($1::uuid[], $2::text[], $3::boolean[], $4::text[], $5::boolean[], $6::bigint[])
 				AS new (deal, ledger, certain, peer, sent, batch)
-			WHERE NOT EXISTS (SELECT FROM parts WHERE deal = new.deal AND new.ledger = ANY(ledgers)) ON CONFLICT DO NOTHING`,
+			WHERE NOT EXISTS (SELECT FROM parts WHERE deal = new.deal AND ledger = new.ledger) ON CONFLICT DO NOTHING`,
 			deals.array(uuids, n), ledgers.array(texts, n), certain.array(booleans, n), peers.array(texts, n), sent.array(booleans, n),
 			batches.array(bigints, n))
 	}

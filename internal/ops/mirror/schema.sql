@@ -75,21 +75,17 @@ CREATE TABLE balances (
     balance bigint NOT NULL
 ) WITH (fillfactor = 70);
 
--- Where the parts of a deal across ledgers are. Those that are stored together share a row.
+-- Where each part of a deal across ledgers is.
 CREATE TABLE parts (
-    deal    uuid NOT NULL,
-    ledgers text[],
-    heights bigint[]
+    deal   uuid NOT NULL,
+    ledger text NOT NULL,
+    height bigint NOT NULL
 );
 CREATE INDEX ON parts (deal);
 ALTER TABLE parts REPLICA IDENTITY FULL;
 
 -- The ledgers that may have a part which the member cannot see, in a block up to that height.
-CREATE TABLE unseen (
-    deal   uuid NOT NULL,
-    ledger text NOT NULL,
-    height bigint NOT NULL
-);
+CREATE TABLE unseen (LIKE parts);
 ALTER TABLE unseen REPLICA IDENTITY FULL;
 
 -- The parts that the mirror has seen a cut take away, and those that it cannot rule out until a ledger reaches a batch.
