@@ -112,7 +112,7 @@ The root releases these holds by itself when it can be reached again. If it has 
 		var all []*watch.Doubt
 		found := charters{}
 		if target.validator == "" { // A validator speaks only for its own ledger.
-			s.askCharters(ctx, found, ledgers, true)
+			found = s.searchCharters(ctx, ledgers)
 		}
 		unanswered := []error{s.checkFolder(slices.Collect(maps.Values(found))...)}
 		for _, ledger := range s.leaveOutGone(found, ledgers) {
