@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -58,12 +59,16 @@ func clone(files vfs.FS, to, from string) error {
 	return errors.Join(copies.Wait(), syncFolder(files, to))
 }
 
-// Share gives a file that will not change a second name, or copies it if that is on another disk.
+// Share gives a file that will not change a second name, or copies it if that is on another disk or is not allowed.
 // It syncs the contents, since whoever wrote them may not have.
 func Share(to, from string) error { return share(vfs.Default, to, from) }
 
 func share(files vfs.FS, to, from string) error {
-	if err := vfs.LinkOrCopy(files, from, to); err != nil {
+	err := vfs.LinkOrCopy(files, from, to)
+	if errors.Is(err, fs.ErrPermission) { // Linux refuses a link to a file that the user may only read, and Pebble then gives up.
+		err = vfs.Copy(files, from, to)
+	}
+	if err != nil {
 		return err
 	}
 	file, err := files.Open(to)
