@@ -70,7 +70,7 @@ func Verify(config Config, in io.Reader, trial Trial) (found Verified, err error
 		if found.HistoryFrom, err = readHistory(past); err != nil {
 			return err
 		}
-		err = r.replayAgainst(f.path(orderDir), past)
+		signedMore, err := r.replayAgainst(f.path(orderDir), past)
 		if claim := max(cmp.Or(about.historyFrom, listed.From), trial.HistoryFrom); claim != 0 && found.HistoryFrom > claim {
 			return lacksHistory(claim, found.HistoryFrom, r.ledger.View().Height, err)
 		}
@@ -80,6 +80,10 @@ func Verify(config Config, in io.Reader, trial Trial) (found Verified, err error
 		found.Last = r.ledger.View().Height
 		if trial.Export == nil {
 			return nil
+		}
+		if signedMore {
+			return fmt.Errorf("%w. The backup is sound: export it together with the other operators' files, with "+
+				"`calltree recover --export` and a --from for each", undecided(found.Last+1))
 		}
 		found.LeftBehind, err = exportPresent(r.ledger, r.store, trial.Export)
 		return err
@@ -139,10 +143,10 @@ func replayFolder(config Config, dir string, use func(*replica) error) (err erro
 }
 
 // replayAgainst executes the blocks of a log, which must have all that an archive has after the checkpoint, with the
-// same headers.
-func (r *replica) replayAgainst(dir string, past *archive.Archive) error {
+// same headers. It reports whether the validator has signed a further block, which it did not know to be final.
+func (r *replica) replayAgainst(dir string, past *archive.Archive) (signedMore bool, _ error) {
 	_, next := past.Span()
-	kept, err := r.replayLog(dir, func(result *ledger.Result) error {
+	kept, err := r.replayLog(dir, func() { signedMore = true }, func(result *ledger.Result) error {
 		if result.View.Height >= next {
 			return nil
 		}
@@ -156,13 +160,14 @@ func (r *replica) replayAgainst(dir string, past *archive.Archive) error {
 		err = fmt.Errorf("%w: it ends at block %d, and block %d was certified", order.ErrUnsound, kept, certified)
 	}
 	if errors.Is(err, order.ErrUnsound) {
-		return fmt.Errorf("%w. A recovery could use it only up to there", err)
+		err = fmt.Errorf("%w. A recovery could use it only up to there", err)
 	}
-	return err
+	return signedMore, err
 }
 
-// replayLog is order.Replayer's Replay, and shows each result to a function. It commits nothing to the store.
-func (r *replica) replayLog(dir string, check func(*ledger.Result) error) (kept uint64, err error) {
+// replayLog is order.Replayer's Replay, and shows each result to a function. It only tells of a block that was signed before it was
+// final, and commits nothing to the store.
+func (r *replica) replayLog(dir string, anticipated func(), check func(*ledger.Result) error) (kept uint64, err error) {
 	view := r.ledger.View()
 	engine, err := r.newEngine(order.Config{
 		Dir: dir, Consortium: r.consortium, Cut: view.SignedCut, Height: view.Height, Validators: view.Validators,
@@ -177,6 +182,7 @@ func (r *replica) replayLog(dir string, check func(*ledger.Result) error) (kept 
 	}
 	return replayer.Replay(func(block order.Block) (_ *wire.ValidatorSet, err error) {
 		if block.Anticipated { // It may never have become final.
+			anticipated()
 			return nil, nil //nolint:nilnil // The epoch goes on.
 		}
 		defer r.survive(&err)

@@ -62,19 +62,26 @@ func (r *recoverer) recoverByCut(ctx context.Context, show func(*Findings)) erro
 	return r.installAll(Entering, func(*patient) string { return noVotes })
 }
 
-// draftCut keeps every block that the sources prove. It never claims that there was no later one. Only a quorum could.
-func (r *recoverer) draftCut(ctx context.Context) error {
+// rebuildWhatIsKept decides which blocks outlive a disaster, for a cut and for an export alike. Those are all that the sources
+// prove. It returns the handovers that a cut must follow.
+func (r *recoverer) rebuildWhatIsKept(ctx context.Context) (shown []*wire.Certificate, _ error) {
 	set := cmp.Or(r.newest, r.Validators[0].Ledger.GetValidators())
 	r.config.Uncertified, r.config.Anticipated = true, len(r.voters) > set.Seats()-set.Quorum()
 	if err := r.rebuildToTheEnd(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	shown := r.handoversToFollow()
+	shown = r.handoversToFollow()
 	err := r.keepWithinCuts(ctx, shown)
 	if err == nil && r.rebuilt.Presumed && !r.mayPresume() {
 		r.config.Anticipated = false
 		err = r.rebuild(ctx)
 	}
+	return shown, err
+}
+
+// draftCut never claims that there was no later block than it keeps. Only a quorum could.
+func (r *recoverer) draftCut(ctx context.Context) error {
+	shown, err := r.rebuildWhatIsKept(ctx)
 	if err != nil {
 		return err
 	}

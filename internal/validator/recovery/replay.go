@@ -136,6 +136,13 @@ func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
 	}
 }
 
+// EndsUndecided reports whether a source has signed the next block before that was final, and such blocks have not been weighed.
+func (r *Rebuilt) EndsUndecided() bool {
+	isNext := func(block order.Block) bool { return block.Height == r.Reached().Height+1 }
+	hasNext := func(source *Source) bool { return slices.ContainsFunc(source.anticipated, isNext) }
+	return !r.Anticipated && !r.hasEnough() && slices.ContainsFunc(r.sources, hasNext)
+}
+
 // takeAnticipated returns the ID of the block that it has taken at a height, if another may follow that.
 func (r *Rebuilt) takeAnticipated(ctx context.Context, sources []*Source, height uint64) (id [32]byte, more bool, err error) {
 	wanted := r.Anticipated || height <= r.AnticipatedUpTo
