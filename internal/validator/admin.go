@@ -85,7 +85,7 @@ func (n *node) standing() Health {
 				health.Stalled = endedByShownCut
 			}
 			if words := n.backups.lastWords.Load(); words != nil {
-				health.Stalled = "it is stopping: " + words.cause.Error()
+				health.Stalled = words.String()
 			}
 			health.Ready = health.Stalled == ""
 		}
@@ -96,6 +96,8 @@ func (n *node) standing() Health {
 // whyNotStarted is the reason of a validator that answers no clients yet.
 func (n *node) whyNotStarted() string {
 	switch r, awaited := n.current.Load(), n.backups.awaited.Load(); {
+	case n.backups.lastWords.Load() != nil:
+		return n.backups.lastWords.Load().String()
 	case r == nil:
 		return "it is opening its data, or fetching a snapshot"
 	case n.backups.ended.Load() || r.shownCut.Load():

@@ -101,7 +101,7 @@ func validate(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.folder.close()
-	err = errors.Join(n.folder.refuseRollback(), n.folder.refuseUnconfirmed(), n.folder.noteFounding(config.founding()))
+	err = errors.Join(n.recallPutBack(), n.folder.refuseUnconfirmed(), n.folder.noteFounding(config.founding()))
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func validate(ctx context.Context, config Config) error {
 		stop(context.Cause(ctx))
 	})()
 	n.stop = stop
-	err = n.folder.noteRollback(n.run(running))
+	err = n.run(running)
 	switch cause := context.Cause(running); {
 	case errors.Is(err, errRetired), ctx.Err() != nil && errors.Is(err, errUnfinished):
 		return err
@@ -201,7 +201,8 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.indexKeys(ctx, keys) })
 	group.Go(func() error { return n.watchReach(ctx) })
 	group.Go(func() error { return n.seekUnreachable(ctx) })
-	group.Go(func() error { return n.replicate(ctx) })
+	group.Go(func() error { return n.replicateUnlessPutBack(ctx) })
+	group.Go(func() error { return n.sayLastWords(ctx) })
 	group.Go(func() error { return n.runMuster(ctx) })
 	group.Go(func() error { return n.watchForImpasse(ctx) })
 	group.Go(func() error { return n.serveOperator(ctx) })
@@ -267,7 +268,7 @@ func (n *node) snapshotConfig() snapshot.Config {
 	}
 }
 
-// Receive implements mesh.Handler. Without a replica, only a snapshot is of interest.
+// Receive implements mesh.Handler. Without a replica, only a snapshot and the word that a seat is stopping are of interest.
 func (n *node) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
 	if channel == mesh.Snapshot {
 		n.impasse.hear(from.Key, message)
@@ -277,8 +278,10 @@ func (n *node) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
 	}
 	if r := n.current.Load(); r != nil {
 		r.receive(from, channel, message)
-	} else if n.door.Admit(context.Background(), from, channel, len(message)) && channel == mesh.Snapshot {
+	} else if admitted := n.door.Admit(context.Background(), from, channel, len(message)); admitted && channel == mesh.Snapshot {
 		n.fetcher.Receive(from.Key, message)
+	} else if admitted && channel == mesh.Archive {
+		n.overhearStop(from.Key, message)
 	}
 }
 

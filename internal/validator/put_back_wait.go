@@ -46,6 +46,8 @@ type backupWait struct {
 	// contradicted says that the validator has been shown a lost block, and is about to stop.
 	contradicted atomic.Bool
 	lastWords    atomic.Pointer[lastWords]
+	// heard says of each validator that has reported to this process whether it is stopping, and whether it has a backup.
+	heard shippedBlocks
 	// none says that the ledger is known to have no backup.
 	none atomic.Bool
 	// unproved names the shippers that keep an old ledger from its switch (put_back_switch.go).

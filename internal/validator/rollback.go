@@ -7,8 +7,6 @@ import (
 	"os"
 
 	"github.com/google/renameio/v2"
-
-	"harbourline.example/calltree/internal/validator/blockpath"
 )
 
 // rolledBackFile holds why the folder may not be used again. Without it, a validator that is restarted often enough would
@@ -16,9 +14,6 @@ import (
 const rolledBackFile = "rolled-back"
 
 func (f *folder) noteRollback(cause error) error {
-	if !errors.Is(cause, blockpath.ErrRolledBack) {
-		return cause
-	}
 	return errors.Join(cause, renameio.WriteFile(f.path(rolledBackFile), []byte(cause.Error()), 0o600), f.sync())
 }
 
