@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,7 +20,8 @@ import (
 type Bound struct {
 	// Cursor is that of a read, a listing, an event or an earlier statement, or else AfterHeight's.
 	Cursor Cursor
-	// Time is by the ledger's clock. The bound lies just before the first block that has reached it.
+	// Time is by the ledger's clock. The bound lies just before the first block that has reached it. A time that the clock has yet
+	// to reach is refused, unless it is only seconds away. So is one that the clock has passed twice, because it was set back.
 	Time time.Time
 }
 
@@ -118,6 +120,8 @@ type statement struct {
 	last receipt.Statement
 	// size keeps a page from taking so long that other validators are asked for copies of it.
 	size pageSize
+	// setbacks is nil until they have been looked for.
+	setbacks []setback
 }
 
 func (s *statement) head() *wire.BalanceHead { return s.answer.GetAnswer().GetHead() }
@@ -143,6 +147,9 @@ func (s *statement) renewHead(ctx context.Context) (err error) {
 
 func (s *statement) begin(ctx context.Context, period Period) (err error) {
 	if err := s.renewHead(ctx); err != nil {
+		return err
+	}
+	if err := s.reach(ctx, slices.MaxFunc([]time.Time{period.From.Time, period.To.Time}, time.Time.Compare)); err != nil {
 		return err
 	}
 	kept := max(s.head().GetKeptFrom(), 1)
@@ -313,8 +320,6 @@ func (s *statement) locate(ctx context.Context, bound Bound, byDefault Moment) (
 		return Moment{}, rejected(contract.Invalid, s.ledger, errors.New("a bound is a cursor or a time, and not both"))
 	case lost != nil:
 		return Moment{}, lost
-	case bound.Time.After(present.Time):
-		return present, nil
 	case !bound.Time.IsZero():
 		return s.locateTime(ctx, bound.Time)
 	case cursor == Cursor{}:
@@ -344,24 +349,6 @@ func (s *statement) locate(ctx context.Context, bound Bound, byDefault Moment) (
 		return Moment{}, s.client.foreign(ctx, s.ledger, cursor, "the ledger has another block at that height")
 	case cursor.Index > 0:
 		moment.Time = timeOf(header)
-	}
-	return moment, nil
-}
-
-func (s *statement) locateTime(ctx context.Context, at time.Time) (Moment, error) {
-	timeMs, present := at.Add(time.Millisecond-1).UnixMilli(), s.answer.Header().Height
-	headers, err := s.headers(ctx, present, &timeMs, func(h []*wire.Header) bool {
-		return len(h) == 1 && h[0].Height == 1 && h[0].TimeMs >= timeMs ||
-			len(h) == 2 && h[0].Height+1 == h[1].Height && h[1].Height <= present && h[0].TimeMs < timeMs && h[1].TimeMs >= timeMs
-	})
-	if err != nil {
-		return Moment{}, err
-	}
-	first := headers[len(headers)-1]
-	moment := s.momentBefore(first.Height)
-	moment.Cursor.Mark, moment.Cursor.Cuts = markOf(first), first.Cuts
-	if len(headers) == 2 {
-		moment.Time = timeOf(headers[0])
 	}
 	return moment, nil
 }

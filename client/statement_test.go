@@ -49,7 +49,7 @@ func TestAStatementHasEveryChangeBetweenAnyTwoPlaces(t *testing.T) {
 		b.expect(c, client.Period{From: client.Bound{Cursor: timed.To.Cursor}}, upTo, present)
 	}
 	b.credit("bob", 1)
-	since := client.Period{From: client.Bound{Cursor: whole.To.Cursor}, To: client.Bound{Time: time.Now()}}
+	since := client.Period{From: client.Bound{Cursor: whole.To.Cursor}, To: client.Bound{Time: time.UnixMilli(b.nowMs + 1)}}
 	b.expect(c, since, whole.To.Height, present)
 	b.expect(c, client.Period{From: client.Bound{Time: time.Unix(0, 0)}}, 0, present)
 
