@@ -165,8 +165,8 @@ func (r *replica) replayAgainst(dir string, past *archive.Archive) (signedMore b
 	return signedMore, err
 }
 
-// replayLog is order.Replayer's Replay, and shows each result to a function. It only tells of a block that was signed before it was
-// final, and commits nothing to the store.
+// replayLog is order.Replayer's Replay, and shows each result to a function. It only tells of a block that was signed before
+// it was final, and commits nothing to the store.
 func (r *replica) replayLog(dir string, anticipated func(), check func(*ledger.Result) error) (kept uint64, err error) {
 	view := r.ledger.View()
 	engine, err := r.newEngine(order.Config{

@@ -113,7 +113,8 @@ func (n *node) sayLastWords(ctx context.Context) error {
 		}
 		heard, patient, wait := n.backups.heard.all(), time.Since(began) < lastWordsPatience, shippedCheckEvery
 		n.tell(words, slices.Concat(seats.GetValidators(), words.observers), heard)
-		if enough = heard.letStop(seats, n.self, words.speaksForBackup(), patient); enough {
+		enough = heard.letStop(seats, n.self, words.speaksForBackup(), patient)
+		if enough {
 			wait = lastWordsTake
 		} else if patient {
 			wait = lastWordsEvery

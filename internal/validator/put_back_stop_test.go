@@ -31,7 +31,8 @@ func TestAShipperOutwaitsAQuorumAndTheOthersOutwaitItsLostAnswers(t *testing.T) 
 		{"uuuuuu", true, false, false}, {"sssrrr", true, false, false}, {"ssssrr", true, true, false}, {"ssssrr", true, false, true},
 		{"Ssssuu", true, true, true}, {"Ssssss", false, true, false}, {"Suuuuu", false, false, true}, {"ssssuu", false, true, true},
 	} {
-		if got := heardFrom(seats, c.others).letStop(seats, mesh.Key(seats.Validators[0].NodeKey), c.ships, c.patient); got != c.mayEnd {
+		self := mesh.Key(seats.Validators[0].NodeKey)
+		if got := heardFrom(seats, c.others).letStop(seats, self, c.ships, c.patient); got != c.mayEnd {
 			t.Errorf("%+v: it stops: %v", c, got)
 		}
 	}
@@ -49,7 +50,8 @@ func heardFrom(seats *wire.ValidatorSet, others string) backupReports {
 
 func TestAReportTellsOnlyAReleaseThatKnowsTheFieldOfAStop(t *testing.T) {
 	for format, want := range map[uint32]bool{6: false, 7: false, 8: true} {
-		if sent := reportIn(format, &nodepb.BackupReport{Stopping: true, Last: &wire.Certificate{}}); sent.Stopping != want || sent.Last == nil {
+		sent := reportIn(format, &nodepb.BackupReport{Stopping: true, Last: &wire.Certificate{}})
+		if sent.Stopping != want || sent.Last == nil {
 			t.Errorf("format %d is sent %v", format, sent)
 		}
 	}
