@@ -199,6 +199,9 @@ func (s *session) printDescription(d *description) error {
 		}
 		describePortSettings(t, p)
 	}
+	for _, peer := range d.HeldTimers.GetPeers() {
+		t.row("Held timers", fmt.Sprintf("those that reach %q, which has had a cut: see `propose timers`", peer))
+	}
 	for _, prefix := range d.HeldTimers.GetPrefixes() {
 		t.row("Held timers", fmt.Sprintf("those under %q, set up to block %d: see `propose timers`", prefix, d.HeldTimers.Height))
 	}

@@ -28,7 +28,7 @@ func readAudit(path, ledger, name string) (audit auditView, _ error) {
 }
 
 // enterForgotten adds to a repair the forgotten orders of a saved audit. It returns how many do not fit into one proposal.
-func enterForgotten(repair *wire.PortRepair, ledger, path string) (left int, _ error) {
+func enterForgotten(repair *wire.PortRepair, ledger, path string, withTerms bool) (left int, _ error) {
 	audit, err := readAudit(path, ledger, repair.Port)
 	if err != nil {
 		return 0, err
@@ -43,7 +43,10 @@ func enterForgotten(repair *wire.PortRepair, ledger, path string) (left int, _ e
 		if err != nil {
 			return 0, fmt.Errorf("%s: the terms of %v are not hexadecimal", path, f.ID)
 		}
-		order := &wire.NamedOrder{Id: f.ID[:], Root: f.Root, Signers: f.Signers, Call: f.Deal, Terms: terms}
+		order := &wire.NamedOrder{Id: f.ID[:], Root: f.Root, Signers: f.Signers, Call: f.Deal}
+		if withTerms {
+			order.Terms = terms
+		}
 		room -= framing + order.SizeVT()
 		if room < 0 {
 			return len(findings) - i, nil

@@ -113,7 +113,7 @@ func (app App) proposePortRepair() *cobra.Command {
 			}
 			left := 0
 			if err == nil && r.forgotten != "" {
-				left, err = enterForgotten(repair, now.Ledger, r.forgotten)
+				left, err = enterForgotten(repair, now.Ledger, r.forgotten, rule.PaidCallsWait.In(now.Format))
 			}
 			if err == nil && left == 0 && r.again != "" {
 				left, err = placeAgain(repair, now.Ledger, r.again)
@@ -137,7 +137,7 @@ func (app App) proposePortRepair() *cobra.Command {
 	flags.StringVar(&r.again, "again", "", "carry out again the lost orders in this `file`, which port audit --json has printed")
 	flags.StringVar(&r.forgotten, "forgotten", "", "enter the orders in such a `file` that a cut has lost, and split their deals")
 	flags.StringArrayVar(&r.paid, "paid", nil, "split a lost `deal` that was paid outside, given as ROOT/SUBMITTER/ID")
-	flags.BoolVar(&r.allNamed, "all-named", false, "say that every such deal is named, so the port takes other ids again")
+	flags.BoolVar(&r.allNamed, "all-named", false, "say that every such deal is named, so that other ids run again")
 	flags.BytesHexVar(&r.instruction, "instruct", nil, "an instruction to the outside end of the port, in `hexadecimal`")
 	flags.StringVar(&r.lost, "lost", "", "accept that the outside system has lost the confirms with this `COUNT:SUM`, in decimal")
 	flags.BoolVar(&r.resume, "resume", false, "let a stopped port take deals again without an audit")
@@ -275,7 +275,7 @@ func describePortRepair(t table, repair *wire.PortRepair) {
 		describeTermsOf(t, order)
 	}
 	for _, order := range repair.Forgotten {
-		deal := "no deal is named, so the port will take none that could be that one"
+		deal := "no deal is named, so no call that could be that one will be decided"
 		if order.Root != "" {
 			deal = describeDealOf(order) + " is split, and never runs again"
 		}

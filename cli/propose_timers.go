@@ -31,7 +31,7 @@ func (app App) proposeTimers() *cobra.Command {
 
 func describeRelease(t table, kept *wire.HeldTimers) {
 	t.row("Change", fmt.Sprintf("RELEASE the held timers, which were set up to block %d", kept.GetHeight()))
-	t.row("  those that are due", "fire at once, even if a lost block had removed them")
+	t.row("  those that are due", "fire at once, even if a lost block had removed them, or had the payment that they collect")
 	for _, prefix := range kept.GetPrefixes() {
 		t.row("  still held", fmt.Sprintf("those that begin with %q", prefix))
 	}

@@ -224,6 +224,7 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 	case *wire.Proposal_Reconciled:
 		t.row("Change", fmt.Sprintf("take the deals with %.80q that a cut has lost as RECONCILED", change.Reconciled))
 		t.row("  from then on", "such a call runs a second time if it is sent again, unless it is named as split or its id is a UUIDv7")
+		t.row("", "the calls that that ledger says it has carried out are SPLIT, unless it is expelled, and no more are waited for")
 		t.row("", "if that ledger has never registered this one, there are none, and this one opens without it")
 	case *wire.Proposal_Trust:
 		t.row("Change", fmt.Sprintf("trust the founder %.80q, so that the two can call each other", change.Trust))

@@ -160,6 +160,9 @@ func (f *flight) decided(now time.Time, outcome *Outcome) {
 		f.save()
 	case outcome.Status == wire.Status_STATUS_REFUSED:
 		f.retry(now, failure)
+	case request.AwaitsPorts(outcome.Outcome) && f.keys[0] != nil && f.patientAt(now.Add(backoffCap)):
+		f.attempt, f.retryAt, f.current = max(f.attempt, outcome.Attempt), now.Add(backoffCap), false
+		f.enter(resting)
 	default:
 		f.end(outcome, failure)
 	}

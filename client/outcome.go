@@ -81,6 +81,9 @@ func (o *Outcome) failure() *Error {
 		failure = o.faultError()
 	case wire.Status_STATUS_TOO_OLD:
 		failure = unknown(CodeTooOld, ledger, errors.New("the ledger cannot tell whether the id ran, for its age or for a cut"))
+		if request.AwaitsPorts(o.Outcome) {
+			failure = unknown(CodeTooOld, ledger, errors.New(reason.Text(o.Standing.Fault)))
+		}
 	case wire.Status_STATUS_RUNNING:
 		failure = unknown(CodePending, ledger, errors.New("the call has begun and is not decided"))
 	default:

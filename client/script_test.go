@@ -24,6 +24,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/race"
 	"harbourline.example/calltree/internal/testing/seven"
@@ -315,6 +316,11 @@ func (s *script) execute(r pool.Request) []*wire.Leaf {
 		outcome.Status = wire.Status_STATUS_REFUSED
 	default:
 		outcome.Status = wire.Status_STATUS_REJECTED
+	}
+	if outcome.Fault.GetCause() == string(reason.PortMayHavePaid) {
+		outcome = proto.CloneOf(outcome)
+		outcome.Standing = &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN, Fault: outcome.Fault}
+		outcome.Status, outcome.Fault, outcome.Repeated = wire.Status_STATUS_TOO_OLD, nil, true
 	}
 	return []*wire.Leaf{outcomeLeaf(outcome)}
 }

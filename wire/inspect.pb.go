@@ -795,7 +795,11 @@ type PeerState struct {
 	HeardBefore bool `protobuf:"varint,60,opt,name=heard_before,json=heardBefore,proto3" json:"heard_before,omitempty"`
 	// This ledger has joined later, and does not deal with this founder until a proposal of its own names it. If it was founded
 	// in format 6, any proposal will do, and so will the word of all the other founders.
-	Unvouched     bool `protobuf:"varint,61,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	Unvouched bool `protobuf:"varint,61,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	// From format 8: after this ledger's cut or founding, the peer has yet to say which lost calls it or its ports have carried out.
+	Untold bool `protobuf:"varint,430,opt,name=untold,proto3" json:"untold,omitempty"`
+	// How many of the calls that it has named are still undecided here.
+	Claims        uint32 `protobuf:"varint,431,opt,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +972,20 @@ func (x *PeerState) GetUnvouched() bool {
 		return x.Unvouched
 	}
 	return false
+}
+
+func (x *PeerState) GetUntold() bool {
+	if x != nil {
+		return x.Untold
+	}
+	return false
+}
+
+func (x *PeerState) GetClaims() uint32 {
+	if x != nil {
+		return x.Claims
+	}
+	return 0
 }
 
 // RootHolds counts what this ledger holds for the trees of one root, one for each tree and key.
@@ -1296,7 +1314,7 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\tBarredKey\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
-	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xdc\x04\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\"\x8e\x05\n" +
 	"\tPeerState\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -1318,7 +1336,9 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\aunheard\x186 \x03(\tR\aunheard\x12&\n" +
 	"\x0fmay_be_stranger\x187 \x01(\bR\rmayBeStranger\x12!\n" +
 	"\fheard_before\x18< \x01(\bR\vheardBefore\x12\x1c\n" +
-	"\tunvouched\x18= \x01(\bR\tunvouched\"\x92\x01\n" +
+	"\tunvouched\x18= \x01(\bR\tunvouched\x12\x17\n" +
+	"\x06untold\x18\xae\x03 \x01(\bR\x06untold\x12\x17\n" +
+	"\x06claims\x18\xaf\x03 \x01(\rR\x06claims\"\x92\x01\n" +
 	"\tRootHolds\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12)\n" +
 	"\x03all\x18\x02 \x01(\v2\x17.calltree.v1.HoldCountsR\x03all\x12)\n" +

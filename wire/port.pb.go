@@ -866,7 +866,9 @@ type PortAudit struct {
 	// The parts of the books for which that does not vouch, in order.
 	LeftOut []string `protobuf:"bytes,3,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	// The lowest id of a booked confirm that the outside system may have lost, or nothing.
-	DoubtedFrom   []byte `protobuf:"bytes,225,opt,name=doubted_from,json=doubtedFrom,proto3" json:"doubted_from,omitempty"`
+	DoubtedFrom []byte `protobuf:"bytes,225,opt,name=doubted_from,json=doubtedFrom,proto3" json:"doubted_from,omitempty"`
+	// From format 8, in an audit that does not reconcile, if the port is unheard and the witness can name all such deals.
+	Account       *PortAccount `protobuf:"bytes,430,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +931,59 @@ func (x *PortAudit) GetDoubtedFrom() []byte {
 	return nil
 }
 
+func (x *PortAudit) GetAccount() *PortAccount {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+// PortAccount is a witness's word that the outside system holds or has paid nothing that the ledger has lost, except for these.
+type PortAccount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has a root, a submitter and a call, and nothing else. They are in the order of those.
+	Deals         []*NamedOrder `protobuf:"bytes,1,rep,name=deals,proto3" json:"deals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PortAccount) Reset() {
+	*x = PortAccount{}
+	mi := &file_calltree_v1_port_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PortAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PortAccount) ProtoMessage() {}
+
+func (x *PortAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_port_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PortAccount.ProtoReflect.Descriptor instead.
+func (*PortAccount) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PortAccount) GetDeals() []*NamedOrder {
+	if x != nil {
+		return x.Deals
+	}
+	return nil
+}
+
 // BookingQuery asks after the orders that some commits name in their traces.
 type BookingQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -939,7 +994,7 @@ type BookingQuery struct {
 
 func (x *BookingQuery) Reset() {
 	*x = BookingQuery{}
-	mi := &file_calltree_v1_port_proto_msgTypes[9]
+	mi := &file_calltree_v1_port_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1006,7 @@ func (x *BookingQuery) String() string {
 func (*BookingQuery) ProtoMessage() {}
 
 func (x *BookingQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_port_proto_msgTypes[9]
+	mi := &file_calltree_v1_port_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1019,7 @@ func (x *BookingQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookingQuery.ProtoReflect.Descriptor instead.
 func (*BookingQuery) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_port_proto_rawDescGZIP(), []int{9}
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BookingQuery) GetIds() [][]byte {
@@ -990,7 +1045,7 @@ type PortReply struct {
 
 func (x *PortReply) Reset() {
 	*x = PortReply{}
-	mi := &file_calltree_v1_port_proto_msgTypes[10]
+	mi := &file_calltree_v1_port_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1057,7 @@ func (x *PortReply) String() string {
 func (*PortReply) ProtoMessage() {}
 
 func (x *PortReply) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_port_proto_msgTypes[10]
+	mi := &file_calltree_v1_port_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1070,7 @@ func (x *PortReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortReply.ProtoReflect.Descriptor instead.
 func (*PortReply) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_port_proto_rawDescGZIP(), []int{10}
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PortReply) GetStatus() *PortStatus {
@@ -1082,16 +1137,20 @@ type PortStatus struct {
 	Revoked []string `protobuf:"bytes,185,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// The id of the lost order that governance is having carried out again, if there is one.
 	Again []byte `protobuf:"bytes,225,opt,name=again,proto3" json:"again,omitempty"`
-	// If it is not zero, the outside system has carried out lost deals that nobody has named. The port takes no deal that may be one
-	// of them. This is the time by which they had all been made.
-	UnnamedMs     int64 `protobuf:"varint,350,opt,name=unnamed_ms,json=unnamedMs,proto3" json:"unnamed_ms,omitempty"`
+	// From format 8, as are the next two. If it is not zero, the outside system has carried out lost deals that nobody has named.
+	// No call that may be one of them is decided. This is the time by which they had all been made.
+	UnnamedMs int64 `protobuf:"varint,350,opt,name=unnamed_ms,json=unnamedMs,proto3" json:"unnamed_ms,omitempty"`
+	// The same, from a cut until the witnesses have said what the outside system has paid.
+	UnheardMs int64 `protobuf:"varint,430,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`
+	// How many deals they have named, which wait for a repair.
+	Suspected     uint32 `protobuf:"varint,431,opt,name=suspected,proto3" json:"suspected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PortStatus) Reset() {
 	*x = PortStatus{}
-	mi := &file_calltree_v1_port_proto_msgTypes[11]
+	mi := &file_calltree_v1_port_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1162,7 @@ func (x *PortStatus) String() string {
 func (*PortStatus) ProtoMessage() {}
 
 func (x *PortStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_port_proto_msgTypes[11]
+	mi := &file_calltree_v1_port_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1175,7 @@ func (x *PortStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PortStatus.ProtoReflect.Descriptor instead.
 func (*PortStatus) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_port_proto_rawDescGZIP(), []int{11}
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PortStatus) GetPort() *Port {
@@ -1231,6 +1290,20 @@ func (x *PortStatus) GetUnnamedMs() int64 {
 	return 0
 }
 
+func (x *PortStatus) GetUnheardMs() int64 {
+	if x != nil {
+		return x.UnheardMs
+	}
+	return 0
+}
+
+func (x *PortStatus) GetSuspected() uint32 {
+	if x != nil {
+		return x.Suspected
+	}
+	return 0
+}
+
 // OpenOrder is an id that the ledger has not finished with.
 type OpenOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1252,7 +1325,7 @@ type OpenOrder struct {
 
 func (x *OpenOrder) Reset() {
 	*x = OpenOrder{}
-	mi := &file_calltree_v1_port_proto_msgTypes[12]
+	mi := &file_calltree_v1_port_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1337,7 @@ func (x *OpenOrder) String() string {
 func (*OpenOrder) ProtoMessage() {}
 
 func (x *OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_port_proto_msgTypes[12]
+	mi := &file_calltree_v1_port_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1350,7 @@ func (x *OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenOrder.ProtoReflect.Descriptor instead.
 func (*OpenOrder) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_port_proto_rawDescGZIP(), []int{12}
+	return file_calltree_v1_port_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenOrder) GetOrder() *PortOrder {
@@ -1402,14 +1475,17 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\rR\x05state\x12\x16\n" +
 	"\x06result\x18\x04 \x01(\fR\x06result\x12\x12\n" +
 	"\x04code\x18\x05 \x01(\tR\x04code\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\x82\x01\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xb7\x01\n" +
 	"\tPortAudit\x12\x16\n" +
 	"\x06review\x18\x01 \x01(\x04R\x06review\x12\x1e\n" +
 	"\n" +
 	"reconciles\x18\x02 \x01(\bR\n" +
 	"reconciles\x12\x19\n" +
 	"\bleft_out\x18\x03 \x03(\tR\aleftOut\x12\"\n" +
-	"\fdoubted_from\x18\xe1\x01 \x01(\fR\vdoubtedFrom\" \n" +
+	"\fdoubted_from\x18\xe1\x01 \x01(\fR\vdoubtedFrom\x123\n" +
+	"\aaccount\x18\xae\x03 \x01(\v2\x18.calltree.v1.PortAccountR\aaccount\"<\n" +
+	"\vPortAccount\x12-\n" +
+	"\x05deals\x18\x01 \x03(\v2\x17.calltree.v1.NamedOrderR\x05deals\" \n" +
 	"\fBookingQuery\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\"\xc6\x01\n" +
 	"\tPortReply\x12/\n" +
@@ -1417,7 +1493,7 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12*\n" +
 	"\x04open\x18\x04 \x03(\v2\x16.calltree.v1.OpenOrderR\x04open\x124\n" +
-	"\bbookings\x18\x05 \x03(\x0e2\x14.calltree.v1.BookingB\x02\x10\x00R\bbookings\"\xdf\x03\n" +
+	"\bbookings\x18\x05 \x03(\x0e2\x14.calltree.v1.BookingB\x02\x10\x00R\bbookings\"\x9e\x04\n" +
 	"\n" +
 	"PortStatus\x12%\n" +
 	"\x04port\x18\x01 \x01(\v2\x11.calltree.v1.PortR\x04port\x12\x14\n" +
@@ -1437,7 +1513,10 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"\arevoked\x18\xb9\x01 \x03(\tR\arevoked\x12\x15\n" +
 	"\x05again\x18\xe1\x01 \x01(\fR\x05again\x12\x1e\n" +
 	"\n" +
-	"unnamed_ms\x18\xde\x02 \x01(\x03R\tunnamedMs\"\xda\x01\n" +
+	"unnamed_ms\x18\xde\x02 \x01(\x03R\tunnamedMs\x12\x1e\n" +
+	"\n" +
+	"unheard_ms\x18\xae\x03 \x01(\x03R\tunheardMs\x12\x1d\n" +
+	"\tsuspected\x18\xaf\x03 \x01(\rR\tsuspected\"\xda\x01\n" +
 	"\tOpenOrder\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.calltree.v1.PortOrderR\x05order\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\rR\x05found\x12\x14\n" +
@@ -1471,7 +1550,7 @@ func file_calltree_v1_port_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_v1_port_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_calltree_v1_port_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_calltree_v1_port_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_calltree_v1_port_proto_goTypes = []any{
 	(Booking)(0),         // 0: calltree.v1.Booking
 	(PortStop)(0),        // 1: calltree.v1.PortStop
@@ -1484,10 +1563,11 @@ var file_calltree_v1_port_proto_goTypes = []any{
 	(*PortReport)(nil),   // 8: calltree.v1.PortReport
 	(*PortAnswer)(nil),   // 9: calltree.v1.PortAnswer
 	(*PortAudit)(nil),    // 10: calltree.v1.PortAudit
-	(*BookingQuery)(nil), // 11: calltree.v1.BookingQuery
-	(*PortReply)(nil),    // 12: calltree.v1.PortReply
-	(*PortStatus)(nil),   // 13: calltree.v1.PortStatus
-	(*OpenOrder)(nil),    // 14: calltree.v1.OpenOrder
+	(*PortAccount)(nil),  // 11: calltree.v1.PortAccount
+	(*BookingQuery)(nil), // 12: calltree.v1.BookingQuery
+	(*PortReply)(nil),    // 13: calltree.v1.PortReply
+	(*PortStatus)(nil),   // 14: calltree.v1.PortStatus
+	(*OpenOrder)(nil),    // 15: calltree.v1.OpenOrder
 }
 var file_calltree_v1_port_proto_depIdxs = []int32{
 	5,  // 0: calltree.v1.PortRepair.orders:type_name -> calltree.v1.PortOrder
@@ -1496,21 +1576,23 @@ var file_calltree_v1_port_proto_depIdxs = []int32{
 	4,  // 3: calltree.v1.PortRepair.deals:type_name -> calltree.v1.NamedOrder
 	4,  // 4: calltree.v1.PortRepair.paid:type_name -> calltree.v1.NamedOrder
 	8,  // 5: calltree.v1.PortQuery.report:type_name -> calltree.v1.PortReport
-	11, // 6: calltree.v1.PortQuery.bookings:type_name -> calltree.v1.BookingQuery
+	12, // 6: calltree.v1.PortQuery.bookings:type_name -> calltree.v1.BookingQuery
 	9,  // 7: calltree.v1.PortReport.answers:type_name -> calltree.v1.PortAnswer
 	10, // 8: calltree.v1.PortReport.audit:type_name -> calltree.v1.PortAudit
-	13, // 9: calltree.v1.PortReply.status:type_name -> calltree.v1.PortStatus
-	14, // 10: calltree.v1.PortReply.open:type_name -> calltree.v1.OpenOrder
-	0,  // 11: calltree.v1.PortReply.bookings:type_name -> calltree.v1.Booking
-	2,  // 12: calltree.v1.PortStatus.port:type_name -> calltree.v1.Port
-	6,  // 13: calltree.v1.PortStatus.booked:type_name -> calltree.v1.PortTally
-	1,  // 14: calltree.v1.PortStatus.stop:type_name -> calltree.v1.PortStop
-	5,  // 15: calltree.v1.OpenOrder.order:type_name -> calltree.v1.PortOrder
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 9: calltree.v1.PortAudit.account:type_name -> calltree.v1.PortAccount
+	4,  // 10: calltree.v1.PortAccount.deals:type_name -> calltree.v1.NamedOrder
+	14, // 11: calltree.v1.PortReply.status:type_name -> calltree.v1.PortStatus
+	15, // 12: calltree.v1.PortReply.open:type_name -> calltree.v1.OpenOrder
+	0,  // 13: calltree.v1.PortReply.bookings:type_name -> calltree.v1.Booking
+	2,  // 14: calltree.v1.PortStatus.port:type_name -> calltree.v1.Port
+	6,  // 15: calltree.v1.PortStatus.booked:type_name -> calltree.v1.PortTally
+	1,  // 16: calltree.v1.PortStatus.stop:type_name -> calltree.v1.PortStop
+	5,  // 17: calltree.v1.OpenOrder.order:type_name -> calltree.v1.PortOrder
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_port_proto_init() }
@@ -1529,7 +1611,7 @@ func file_calltree_v1_port_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_port_proto_rawDesc), len(file_calltree_v1_port_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -109,7 +109,9 @@ type HeldTimers struct {
 	// They were set in this block or before it.
 	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	// Their contract/name begins with one of these.
-	Prefixes      []string `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Prefixes []string `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// From format 8: these peers have had cuts. Such a timer is held too if its firing reaches one, whatever its name.
+	Peers         []string `protobuf:"bytes,430,rep,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +160,13 @@ func (x *HeldTimers) GetPrefixes() []string {
 	return nil
 }
 
+func (x *HeldTimers) GetPeers() []string {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
 var File_calltree_v1_timer_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_timer_proto_rawDesc = "" +
@@ -169,11 +178,12 @@ const file_calltree_v1_timer_proto_rawDesc = "" +
 	"\aparties\x18\x03 \x03(\tR\aparties\x12\x1c\n" +
 	"\trejection\x18\x04 \x01(\tR\trejection\x12\x1f\n" +
 	"\vrejected_by\x18\x05 \x01(\tR\n" +
-	"rejectedBy\"@\n" +
+	"rejectedBy\"W\n" +
 	"\n" +
 	"HeldTimers\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
-	"\bprefixes\x18\x02 \x03(\tR\bprefixesB#Z!harbourline.example/calltree/wireb\x06proto3"
+	"\bprefixes\x18\x02 \x03(\tR\bprefixes\x12\x15\n" +
+	"\x05peers\x18\xae\x03 \x03(\tR\x05peersB#Z!harbourline.example/calltree/wireb\x06proto3"
 
 var (
 	file_calltree_v1_timer_proto_rawDescOnce sync.Once

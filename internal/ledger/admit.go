@@ -47,7 +47,7 @@ func (l *strand) admit(call *request.Call, priority func() int64) (started bool)
 		return false
 	}
 	if l.namesOtherCut(call) && !l.hasStanding(call) {
-		l.emitOutcome(l.refuseOtherCut(call))
+		l.emitOutcome(cmp.Or(l.veilFor(call, nil), l.refuseOtherCut(call)))
 		return false
 	}
 	memo := &ledgerpb.Memo{Priority: priority(), ExpiresMs: call.ExpiresMs}
@@ -152,6 +152,9 @@ func (l *presences) newSerial(submitter, id string) uint64 {
 
 // turnAway returns the reason why a tree that has just been started may not run, if there is one.
 func (l *strand) turnAway(call *request.Call, stranger string) *wire.Fault {
+	if fault := l.awaitedFor(call.Signers[0], call.Id, false); fault != nil && !call.DryRun {
+		return fault
+	}
 	switch withdrawal := l.withdrawal(call); {
 	case withdrawal != nil:
 		return withdrawal.Fault

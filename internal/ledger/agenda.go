@@ -255,6 +255,8 @@ type TimerView struct {
 	Count, Stuck int
 	// Held are the prefixes of those that wait for a release.
 	Held []string
+	// HeldFor are the peers whose cuts hold the timers that reach them.
+	HeldFor []string
 	// No timer that is not running is due before NextMs, which is 0 if there is none. Their clock is LagMs behind the ledger's time.
 	NextMs, LagMs int64
 }
@@ -267,5 +269,6 @@ func (a agenda) view() (v TimerView) {
 		}
 	}
 	v.LagMs, v.Held = a.l.clock.TimeMs-a.nowMs(), a.l.charter.HeldTimers.GetPrefixes()
+	v.HeldFor = a.l.charter.HeldTimers.GetPeers()
 	return v
 }

@@ -91,6 +91,7 @@ func (l *cuts) acceptCut(header *wire.Header, encoded []byte, from *wire.Validat
 	p.noteFormat(header)
 	p.AcceptedWhileClosed = l.closed() && l.has(rule.PeersCompared)
 	p.trees.each(agenda{l.state}.holdLockedBy)
+	agenda{l.state}.holdForPeer(p.Peer())
 	if p.Expelled {
 		l.notePeerChange(p.Peer())
 		p.Expelled, p.fates.AdmittedMs = false, max(p.fates.AdmittedMs, l.clock.TimeMs)

@@ -161,6 +161,14 @@ func (c *commitLog) prune(oldMs int64) {
 	}
 }
 
+// newestGoneMs is the time of the last record that has been deleted, or zero.
+func (c *commitLog) newestGoneMs() int64 {
+	if c.GetGone() == 0 {
+		return 0
+	}
+	return c.GoneMs
+}
+
 // lastingPart returns what is kept of an old record, or nil.
 func (c *commitLog) lastingPart(value []byte) []byte {
 	if !c.ledger.has(rule.UndatedIDsKept) {

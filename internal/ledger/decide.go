@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"harbourline.example/calltree/contract"
@@ -55,7 +56,9 @@ func (l *trees) conclude(p *presence) {
 		return p.Tree.Provable && !other.founder && !slices.Contains(p.Tree.Latecomers, other.Peer()) ||
 			slices.Contains(p.Tree.Expelled, other.Peer())
 	})
-	switch {
+	switch doubt := l.whyUndecidable(p, true); {
+	case doubt != nil:
+		l.abort(p, doubt, nil)
 	case absent >= 0:
 		l.abort(p, l.unavailable(p.peers[absent]), nil)
 	case unnamed >= 0: // A settlement, or a holder after a cut, would not know to ask that ledger.
@@ -101,6 +104,9 @@ func (l *trees) abort(p *presence, fault *wire.Fault, trace []byte) {
 	}
 	if behind := slices.IndexFunc(p.peers, l.behind); behind >= 0 && !contract.Retryable(fault.Code) {
 		fault = l.leftBehind(p.peers[behind])
+	}
+	if !contract.Retryable(fault.Code) {
+		fault = cmp.Or(l.whyUndecidable(p, false), fault)
 	}
 	outcome := &wire.Outcome{Status: wire.Status_STATUS_REJECTED, Fault: ownFault(fault), Trace: extendTrace(l.traceSoFar(p), trace)}
 	outcome.Trace = p.abortedTrace(outcome.Trace)

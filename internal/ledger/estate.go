@@ -21,7 +21,8 @@ type Estate struct{ l *Ledger }
 // Estate may be used until the next block.
 func (l *Ledger) Estate() Estate { return Estate{l} }
 
-// Export yields the used ids, the counts of cuts, the ports and the timers, in a fixed order and in the form that Import takes.
+// Export yields the used ids, the counts of cuts, other roots' calls, the ports and the timers, in a fixed order and in the form
+// that Import takes.
 func (e Estate) Export(yield func(key string, value []byte) bool) {
 	more := true
 	line := func(key string, value []byte) bool {
@@ -30,6 +31,7 @@ func (e Estate) Export(yield func(key string, value []byte) bool) {
 	}
 	e.exportUsed(line)
 	e.exportCuts(line)
+	e.l.exportApplied(line)
 	porting{e.l.state}.export(line)
 	agenda{e.l.state}.export(line)
 }
@@ -69,8 +71,6 @@ func (e Estate) LeftBehind() []string {
 	count("Commits that another ledger may not have applied", l.unapplied.Len(), "Enter them there by hand")
 	count("Splits that it has named", len(keysWith(l.store, droppedPrefix))+len(keysWith(l.store, announcedPrefix)),
 		"Put right by hand those that their parties have not")
-	count("Deals of other roots that a port has paid in lost blocks", len(keysWith(l.store, paidPrefix)),
-		"Name them again with `propose port-repair --paid`")
 	count("Repaired orders of ports, whose deals it no longer names", len(keysWith(l.store, dealPrefix)),
 		"Tell the parties of those that are still open how they end")
 	count("Periods whose deals a cut has left unreconciled", e.unreconciledPeriods(), "Enter those deals and their ids by hand")

@@ -87,7 +87,7 @@ func (l firings) fire(q *ledgerpb.TimerQueue, t *timer) {
 		l.endAsSplit(t, signer)
 	case a.mayHaveFired(t):
 		l.hold(t, l.fault(contract.Unavailable, reason.TimerInDoubt, l.name))
-	case a.isHeld(t.contract, t.name, t.SetTimer):
+	case a.isHeld(t.contract, t.name, t.SetTimer), a.awaitsRelease(t):
 	case l.activeVersion(t.contract) == nil: // A first state had the timer.
 		l.hold(t, l.fault(contract.Unavailable, reason.NoContract, l.name, t.contract))
 	case t.DueMs > a.nowMs(): // It was refused, and then the time was set back.
@@ -110,7 +110,7 @@ func (l *ids) firedInLostBlocks(contract string, set *ledgerpb.SetTimer) bool {
 		used := l.lookUp(request.ContractSigner(l.name, contract), id)
 		return used != nil && used.outcome.Status == wire.Status_STATUS_COMMITTED
 	}
-	return l.charter.Cuts > 0 && (committed(set.Id) || committed(set.Id+onRejectSuffix))
+	return l.followsLoss() && (committed(set.Id) || committed(set.Id+onRejectSuffix))
 }
 
 // hold puts off a timer without an attempt.
@@ -162,26 +162,34 @@ func (l firings) start(t *timer, signer string, last *usedID) {
 		Name: t.name, DueMs: t.DueMs, Parties: t.Parties, Rejection: rejection.GetCode(), RejectedBy: rejection.GetLedger(),
 	}
 	p.Attempt.OneByOne, call.ExpiresMs = memo.OneByOne, p.Attempt.DeadlineMs // It may run again until then.
-	l.beginRoot(p, call, nil)
+	l.beginRoot(p, call, l.awaitedFor(signer, id, agenda{l.state}.isSinceLoss(t)))
 }
 
 // failFiring is told of a firing's abort while that still has its locks. One that is rejected has its timer's, unless the
 // timer is gone.
 func (l *trees) failFiring(p *presence, fault *wire.Fault) {
 	a, attempt := agenda{l.state}, p.Attempt
-	name, _ := partsOf(attempt.Method)
-	switch t := a.find(name, attempt.Firing.Name); {
-	case t == nil || t.Id != strings.TrimSuffix(p.Tree.Id, onRejectSuffix):
+	switch t := a.timerOf(p); {
+	case t == nil:
 	case contract.Retryable(fault.Code):
 		waitMs := min(int64(limits.FirstTimerRetryMs)<<min(attempt.Number-1, 16), limits.LastTimerRetryMs)
 		a.putOff(t, waitMs, &ledgerpb.TimerProgress{Attempts: attempt.Number, Refusal: fault, Rejection: t.progress.GetRejection()})
-		q := a.queue(name)
+		q := a.queue(t.contract)
 		q.PausedMs = max(q.PausedMs, l.clock.ActiveMs) + limits.RefusalPauseMs
 	case t.OnReject != "" && attempt.Firing.Rejection == "":
 		a.putOff(t, 1, &ledgerpb.TimerProgress{Rejection: fault})
 	default:
-		l.holds.Erase(timerKey(name, t.name))
+		l.holds.Erase(timerKey(t.contract, t.name))
 	}
+}
+
+// timerOf returns the timer of a firing, unless that has been removed or set again.
+func (a agenda) timerOf(p *presence) *timer {
+	name, _ := partsOf(p.Attempt.Method)
+	if t := a.find(name, p.Attempt.Firing.Name); t != nil && t.Id == strings.TrimSuffix(p.Tree.Id, onRejectSuffix) {
+		return t
+	}
+	return nil
 }
 
 // ownFiring copies what another ledger has said of a firing.

@@ -39,7 +39,7 @@ func (l *Ledger) Inspect() *wire.Inspection {
 			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), LastRoundTripMs: p.LastRoundTripMs, Format: p.Format,
 			Cuts: p.Cuts, Cut: p.Cut, Levelling: p.Restart != nil && !p.isStranger(), Doubted: doubted, Unheard: unheard,
 			MayBeStranger: l.mayBeStranger(p), HeardBefore: l.has(rule.StrangersExcused) && p.heardBefore(),
-			Unvouched: !p.Expelled && l.unvouched(p),
+			Unvouched: !p.Expelled && l.unvouched(p), Untold: l.lossesWith(p).isUntold(), Claims: p.Telling.GetClaims(),
 		}
 		if l.levellingWith(p).isHeldBack() || p.Unreadable != 0 { // Neither its clocks nor its links are to blame.
 			state.WaitsUntilMs, state.Suspected = 0, false

@@ -127,6 +127,7 @@ func New(config Config) (*Ledger, error) {
 				fresh.Format = other.Format
 			}
 			fresh.Unnamed = rule.FoundersNamed.In(saved.Version) && !slices.ContainsFunc(config.Genesis.Ledgers, isOwn)
+			fresh.Telling = tellingAtFounding(config, other, !slices.ContainsFunc(config.Genesis.Ledgers, isOwn))
 			saved.Streams = append(saved.Streams, fresh)
 		}
 	}

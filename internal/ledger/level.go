@@ -54,6 +54,8 @@ func (l *cuts) restartStreams() {
 	}
 	if l.closed() {
 		l.freeze()
+	} else {
+		l.dateDoubts()
 	}
 	for _, p := range restarted {
 		l.lose(p)
@@ -70,6 +72,7 @@ func (l *cuts) level() {
 	}
 	for _, p := range l.peers {
 		l.levellingWith(p).sendLostCommits()
+		l.levellingWith(p).sendList()
 	}
 	l.adoptOnceAnswered()
 	l.openIfLevel()
@@ -109,6 +112,7 @@ func (v levelling) restart() {
 		standing.Cut = v.Cut
 	}
 	standing.OwnCut = v.Restart.OwnCut && v.l.has(rule.CommitsDenied)
+	standing.AwaitsList = v.l.has(rule.PaidCallsWait) && (v.Restart.OwnCut || v.isUntold())
 	v.namePeers(standing)
 	v.say(&ledgerpb.Levelling{Standing: standing})
 }
@@ -169,7 +173,7 @@ func (v levelling) sendRecords() {
 			v.reportSettled()
 			v.reportAborted()
 			unlistedMs := max(v.sentLog.unlistedMs(r.Theirs.TakenEnds), v.takenLog.unlistedMs(sharedEnds(r.Theirs)))
-			done := &ledgerpb.Done{UnlistedMs: unlistedMs, Missed: v.missed()}
+			done := &ledgerpb.Done{UnlistedMs: unlistedMs, Missed: v.missed(), ListFollows: v.promiseList()}
 			if done.Missed != nil {
 				v.addMissed(done.Missed)
 			}
@@ -258,6 +262,8 @@ func (v levelling) hear(encoded []byte) {
 		v.keepDeposit(step.Deposit)
 	case step.StillHeld != nil:
 		v.takeStillHeld(step.StillHeld)
+	case step.CarriedOut != nil:
+		v.takeList(step.CarriedOut)
 	case step.Inquiry != nil:
 		v.testify(step.Inquiry)
 	case step.Testimony != nil:
@@ -296,6 +302,7 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 	v.Restart.Theirs = &ledgerpb.Standing{
 		SentEnds: theirs.SentEnds, TakenEnds: theirs.TakenEnds, OwnCut: theirs.OwnCut, HeardHeight: theirs.HeardHeight,
 		HeardEpoch: theirs.HeardEpoch, Acknowledged: theirs.Acknowledged[:min(len(theirs.Acknowledged), 2*limits.Cuts)],
+		AwaitsList: theirs.AwaitsList,
 	}
 	v.noteUnshown()
 	if v.Restart.OwnCut {
@@ -314,6 +321,7 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 func (v levelling) hearDone(done *ledgerpb.Done) {
 	r := v.Restart
 	r.HeardAll = true
+	v.awaitList(done.ListFollows)
 	if r.OwnCut && v.l.has(rule.CommitsDenied) {
 		v.Done = done
 		if done.Missed != nil && len(v.OwnMissed) < limits.Cuts {

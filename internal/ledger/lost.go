@@ -31,6 +31,7 @@ const lostPrefix = "#l/"
 const announcedPrefix = "#la/"
 
 // lostSerialPrefix is followed by the key of a lost commit's id. The value is a Commit, with its serial. From format 6.
+// From format 8 it is Unsure instead, if no peer has shown the commit.
 const lostSerialPrefix = "#lu/"
 
 func lostKey(serial uint64) string { return fmt.Sprintf("%s%016x/", lostPrefix, serial) }
@@ -315,6 +316,7 @@ func (l *trees) keepAsSplit(commit *ledgerpb.Commit, used *usedID) {
 	}
 	l.remember(key, &ledgerpb.Memo{Leaf: l.emitOutcome(outcome)})
 	l.store.Set(droppedPrefix+key, encode(&wire.Applied{DroppedBy: outcome.DroppedBy}))
+	l.dropClaims(commit.Signers[0], commit.Id)
 	if l.has(rule.LostCommitsSent) {
 		l.store.Set(lostSerialPrefix+key, encode(&ledgerpb.Commit{Serial: commit.Serial}))
 	}

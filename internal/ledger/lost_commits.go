@@ -67,12 +67,21 @@ func (v peerLosses) lacksLost(commit *ledgerpb.Commit) bool {
 // mayLackToo names the peers that may have lost a commit along with this ledger or since, and that it has no way to ask. Without
 // the proof, any of them may have taken part.
 func (l *losses) mayLackToo(key string, droppedBy []string) (names []string) {
-	lost := l.store.Get(lostSerialPrefix + key)
-	if lost == nil {
+	stored := l.store.Get(lostSerialPrefix + key)
+	if stored == nil {
 		return nil
 	}
+	lost := decodeStored(stored, &ledgerpb.Commit{})
+	if lost.Unsure { // One that has had no cut may have rolled its part back.
+		for _, p := range l.peers {
+			if !slices.Contains(droppedBy, p.Peer()) {
+				names = append(names, p.Peer())
+			}
+		}
+		return names
+	}
 	var participants, showers []string
-	for _, commit := range l.shownCommits(decodeStored(lost, &ledgerpb.Commit{}).Serial) {
+	for _, commit := range l.shownCommits(lost.Serial) {
 		participants, showers = append(participants, request.LedgersOfProof(commit.Proof)...), append(showers, commit.by)
 	}
 	for _, p := range l.peers {

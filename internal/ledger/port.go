@@ -29,6 +29,7 @@ import (
 //	port_grants.go   a cut gives back no term that a lost block had changed
 //	port_lost.go     the outside system has lost orders that were booked
 //	port_forgotten.go a cut has lost deals that the outside system has carried out
+//	port_doubt.go    no call that may be such a deal is decided meanwhile
 //	port_export.go   a ledger that is founded again takes it over
 
 // porting is the part of that which runs no segment.
@@ -198,6 +199,9 @@ func (l porting) stopForCut() {
 	for _, book := range l.ports {
 		if !book.Knows(l.cutsEver()) {
 			book.StopForCut(l.cutsEver(), l.random.Uint64(), l.clock)
+			if l.has(rule.PaidCallsWait) {
+				book.AwaitAccount(untilOpen)
+			}
 		}
 	}
 }

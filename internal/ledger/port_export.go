@@ -157,7 +157,7 @@ func (l porting) export(yield func(key string, value []byte) bool) {
 			Witnesses: p.Witnesses, Callers: p.Callers, Place: p.Place, ChecksCertificates: p.ChecksCertificates,
 			PatienceMs: p.PatienceMs, OpenOrders: p.OpenOrders, Closed: p.Closed, DryResult: p.DryResult,
 			Booked: book.Booked.GetCount(), BookedSum: book.Booked.GetSum(), LeftOut: book.LeftOut, Revoked: book.Revoked,
-			Unnamed: book.UnnamedMs > 0 || len(keysWith(l.store, paidPrefix+p.Name+"/")) > 0,
+			Unnamed: book.UnnamedMs > 0,
 		}
 		for _, id := range book.Drawn {
 			exported.Drawn = append(exported.Drawn, port.ID(id))
@@ -288,13 +288,19 @@ func (l porting) inheritPort(name string, p *exportedPort) error {
 	if orders.CutsOf(p.lastDrawn()) >= l.cutsEver() {
 		return fmt.Errorf("the line %s is missing, or has been changed", usedCutsKey)
 	}
+	if p.Unnamed && !l.has(rule.PaidCallsWait) {
+		return fmt.Errorf("its unnamed payments need format %d", rule.PaidCallsWait)
+	}
 	if fault := l.change(p.settings(name), l.charter.Validators.Scheme); fault != nil {
 		return errors.New(reason.Text(fault))
 	}
 	book := l.port(name)
 	book.LeftOut = p.LeftOut
+	if l.has(rule.PaidCallsWait) {
+		book.AwaitAccount(untilOpen)
+	}
 	if p.Unnamed {
-		book.UnnamedMs = max(l.clock.TimeMs, 1)
+		book.UnnamedMs = l.clock.TimeMs
 	}
 	if p.DoubtedFrom != nil {
 		book.Doubt(*p.DoubtedFrom)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/port"
@@ -61,25 +60,14 @@ func TestAPortRefusesAnotherRootsDealThatItHasPaidInLostBlocks(t *testing.T) {
 	w.cutPortsLedger(kept)
 	require.Empty(t, w.enact("b", forgetting(id, "a")))
 	w.wantRefusal("x", reason.PortPaid)
-	require.Contains(t, fmt.Sprint(w.ledger("b").Estate().LeftBehind()), "paid in lost blocks: 1.")
+	require.Equal(t, "true", w.exportOf("b")["#applied/a/alice/x"])
 }
 
 // payInLostBlocks has the deal x of a root paid and booked, and then lost by that root and by the port's ledger.
 func (w portWorld) payInLostBlocks(root, script string) port.ID {
 	keptByRoot, kept := w.ledger(root).Checkpoint(), w.ledger("b").Checkpoint()
-	w.submit(w.call("x", root, script))
-	w.settle()
-	id := w.report("bob")[0].ID
-	w.carry()
-	w.carry()
-	w.wantBooking(id, wire.Booking_BOOKING_BOOKED)
-	if root == "b" {
-		w.cutPortsLedger(kept)
-		return id
-	}
-	ofRoot, ofPort := must(w.ledger(root).Cut(keptByRoot, ledger.CutTerms{})), must(w.ledger("b").Cut(kept, ledger.CutTerms{}))
-	w.accept(ofRoot, "b", "c", "d")
-	w.accept(ofPort, root, "c", "d")
+	id := w.payFor("x", root, script)
+	w.cutWithPort(root, keptByRoot, kept)
 	return id
 }
 
@@ -114,7 +102,7 @@ func TestNoDealThatCouldBeAnUnnamedPaymentIsPaid(t *testing.T) {
 				require.Empty(t, w.enact("b", repairing(repair)))
 				w.carry()
 				for _, id := range []string{"x", "y", earlier} {
-					require.EqualValues(t, reason.PortMayHavePaid, w.sendAgain(id, root, script, 2).GetFault().GetCause(), id)
+					w.wantUndecided(w.sendAgain(id, root, script, 2))
 				}
 				wantPaid := func(id, root, script string) {
 					w.sendAgain(id, root, script, 3)
@@ -128,6 +116,7 @@ func TestNoDealThatCouldBeAnUnnamedPaymentIsPaid(t *testing.T) {
 
 				paid := []*wire.NamedOrder{{Root: root, Signers: []string{"alice"}, Call: "x"}}
 				require.Empty(t, w.enact("b", repairing(&wire.PortRepair{Paid: paid, AllNamed: true})))
+				w.run()
 				wantPaid("y", root, script)
 				for attempt := range uint32(2) {
 					outcome := w.sendAgain("x", root, script, 3+attempt)

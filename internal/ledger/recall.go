@@ -106,9 +106,12 @@ func (l *strand) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 		return true
 	}
 	l.inTurn()
-	switch {
+	switch veiled := l.veilFor(call, used); {
 	case used == nil, l.isUnlisted(call.Id, used):
 		l.emitOutcome(l.declareTooOld(call))
+		return false
+	case veiled != nil && (!l.isOf(used, call) || !used.isRetriedBy(call)):
+		l.emitOutcome(veiled)
 		return false
 	case !l.isOf(used, call):
 		l.emitClash(call, used)
@@ -215,6 +218,9 @@ func (l *queries) status(member string, call *wire.CallRef) *wire.Outcome {
 	}
 	if l.isUnlisted(call.Id, used) {
 		return &wire.Outcome{Status: wire.Status_STATUS_TOO_OLD, Signers: used.outcome.Signers, Id: call.Id, Repeated: true}
+	}
+	if veiled := l.veil(used.outcome); veiled != nil {
+		return veiled
 	}
 	if used.running != nil {
 		used.outcome.Trace = l.traceSoFar(used.running)

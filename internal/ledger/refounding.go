@@ -105,6 +105,8 @@ func importOwn(key string, value []byte) (storedKey string, stored []byte, err e
 		return strings.Replace(key, usedCutsKey+":", logCutsPrefix, 1), binary.AppendUvarint(nil, cuts), nil
 	case strings.HasPrefix(key, UsedPrefix):
 		storedKey, err = checkUsed(key, value)
+	case strings.HasPrefix(key, AppliedPrefix):
+		storedKey, err = importApplied(key, value)
 	case strings.HasPrefix(key, request.TimerPrefix):
 		storedKey = inheritedPrefix + key[len(request.TimerPrefix):]
 		_, err = importedTimer(key, value)
@@ -125,17 +127,14 @@ func (l *ids) usedByPredecessor(submitter, id string) bool {
 // checkUsed returns the key under which a line about used ids is stored.
 func checkUsed(key string, value []byte) (string, error) {
 	if key == usedUUIDsKey {
-		if ms, err := strconv.ParseInt(string(value), 10, 64); err != nil || ms < 0 || ms > latestTime {
-			return "", fmt.Errorf("the value of %s is %.80s, which is not a time in Unix milliseconds", key, value)
-		}
-		return key, nil
+		return key, checkTime(key, value)
 	}
 	if peer, open := strings.CutPrefix(key, unreconciledPrefix); open {
 		return "", fmt.Errorf("%.200s says that a cut may have lost ids, which would run again: have members look for their calls in "+
 			"the history of %.80s, add a line %sSUBMITTER/ID for each, and then delete this line", key, peer, UsedPrefix)
 	}
-	if string(value) != "true" {
-		return "", fmt.Errorf("the value of %.200s must be true", key)
+	if err := checkTrue(key, value); err != nil {
+		return "", err
 	}
 	if name, raw := strings.CutPrefix(key, rawIDsPrefix); raw {
 		return key, request.CheckName("contract", name)
@@ -148,6 +147,20 @@ func checkUsed(key string, value []byte) (string, error) {
 		return "", fmt.Errorf("key %.200q must be %sSUBMITTER/ID, or as it was exported", key, UsedPrefix)
 	}
 	return key, nil
+}
+
+func checkTime(key string, value []byte) error {
+	if ms, err := strconv.ParseInt(string(value), 10, 64); err != nil || ms < 0 || ms > latestTime {
+		return fmt.Errorf("the value of %.200s is %.80s, which is not a time in Unix milliseconds", key, value)
+	}
+	return nil
+}
+
+func checkTrue(key string, value []byte) error {
+	if string(value) != "true" {
+		return fmt.Errorf("the value of %.200s must be true", key)
+	}
+	return nil
 }
 
 // unreconciledKeys names the peers that may have applied calls of which this ledger has no record.

@@ -8,7 +8,9 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -25,7 +27,44 @@ func (a agenda) holdContract(contract string) {
 		return strings.HasPrefix(held, prefix)
 	})
 	prefixes := slices.Sorted(slices.Values(append(others, prefix)))
-	a.l.charter.HeldTimers = &wire.HeldTimers{Height: a.l.chain.Height, Prefixes: prefixes}
+	a.l.charter.HeldTimers = &wire.HeldTimers{Height: a.l.chain.Height, Prefixes: prefixes, Peers: a.l.charter.HeldTimers.GetPeers()}
+}
+
+// holdForPeer comes with a peer's cut. That may have lost the very payment which a timer is to collect. Nothing says beforehand
+// which timers reach the peer, so each is held when its firing has.
+func (a agenda) holdForPeer(peer string) {
+	held := a.l.charter.HeldTimers
+	if a.l.has(rule.PeersCutsHold) && a.view().Count > 0 {
+		peers := slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(held.GetPeers()), peer))))
+		a.l.charter.HeldTimers = &wire.HeldTimers{Height: a.l.chain.Height, Prefixes: held.GetPrefixes(), Peers: peers}
+	}
+}
+
+// whyHeldForPeer returns nil if a firing may be decided. A timer that a firing has set since is as old as its chain. Only a
+// commit knows all its participants, so any rejection that has left this ledger may rest on the peer.
+func (a agenda) whyHeldForPeer(t *timer, p *presence, commits bool) *wire.Fault {
+	held := a.l.charter.HeldTimers
+	if len(held.GetPeers()) == 0 || t.Height > held.Height && !t.Chained {
+		return nil
+	}
+	reached := slices.IndexFunc(p.peers, func(other *peer) bool { return slices.Contains(held.Peers, other.Peer()) })
+	switch {
+	case reached >= 0:
+		return a.l.fault(contract.Unavailable, reason.TimerAwaitsPeer, p.peers[reached].Peer(), a.l.name)
+	case !commits && len(p.peers) > 0:
+		return a.l.fault(contract.Unavailable, reason.TimerAwaitsPeer, held.Peers[0], a.l.name)
+	}
+	return nil
+}
+
+// awaitsRelease reports whether a firing has been refused in that way, so that there is no use in another.
+func (a agenda) awaitsRelease(t *timer) bool {
+	return len(a.l.charter.HeldTimers.GetPeers()) > 0 && t.progress.GetRefusal().GetCause() == string(reason.TimerAwaitsPeer)
+}
+
+// isSinceLoss reports whether a timer was set after the ledger's latest cut or its founding.
+func (a agenda) isSinceLoss(t *timer) bool {
+	return a.l.weighsPaidCalls() && t.Height > decodeStored(a.l.charter.Cut.GetHeader(), &wire.Header{}).Height
 }
 
 // holdCommitted holds the timers of every contract that has some.

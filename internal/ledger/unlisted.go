@@ -69,15 +69,19 @@ func (l *losses) unlistedOutcome(call *request.Call) *wire.Outcome {
 }
 
 // emitDecision returns the leaf for the memo. A tree that the cut has left undecided may have committed on a peer that has
-// not listed it. Its refusal is then only remembered, for the day when the id can run again.
+// not listed it, or have been paid by a port. Its refusal is then only remembered, for the day when the id can run again.
 func (l *ids) emitDecision(outcome *wire.Outcome) []byte {
-	if outcome.Fault.GetCause() != string(reason.CutOff) || outcome.DryRun || !l.isUnlisted(outcome.Id, nil) {
+	shown := l.veil(outcome)
+	if outcome.Fault.GetCause() == string(reason.CutOff) && !outcome.DryRun && l.isUnlisted(outcome.Id, nil) {
+		shown = &wire.Outcome{
+			Signers: outcome.Signers, Id: outcome.Id, Intent: outcome.Intent, Method: outcome.Method, Attempt: outcome.Attempt,
+			Status: wire.Status_STATUS_TOO_OLD, ExpiresMs: outcome.ExpiresMs, Repeated: true, Firing: outcome.Firing,
+		}
+	}
+	if shown == nil {
 		return l.emitOutcome(outcome)
 	}
-	l.emitOutcome(&wire.Outcome{
-		Signers: outcome.Signers, Id: outcome.Id, Intent: outcome.Intent, Method: outcome.Method, Attempt: outcome.Attempt,
-		Status: wire.Status_STATUS_TOO_OLD, ExpiresMs: outcome.ExpiresMs, Repeated: true, Firing: outcome.Firing,
-	})
+	l.emitOutcome(shown)
 	return encode(&wire.Leaf{Statement: &wire.Leaf_Outcome{Outcome: outcome}})
 }
 
@@ -111,7 +115,7 @@ func (l *losses) noteUnheard() {
 }
 
 func (l *losses) checkReconciled(peer string) *wire.Fault {
-	if l.mayBeStranger(l.streams[peer]) {
+	if l.mayBeStranger(l.streams[peer]) || l.hasOpenList(l.streams[peer]) {
 		return nil
 	}
 	if !slices.ContainsFunc(l.charter.Cut.GetUnlisted(), func(u *wire.Unlisted) bool { return u.Peer == peer && u.Unreconciled }) {
@@ -124,7 +128,10 @@ func (l *trees) reconcile(peer string) {
 	if p := l.streams[peer]; l.mayBeStranger(p) {
 		p.Restart.Stranger = true
 	}
-	for _, period := range l.changeCut().Unlisted {
+	if p := l.streams[peer]; l.hasOpenList(p) {
+		l.closeList(p)
+	}
+	for _, period := range l.changeCut().GetUnlisted() {
 		period.Unreconciled = period.Unreconciled && period.Peer != peer
 	}
 }

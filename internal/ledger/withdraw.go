@@ -134,6 +134,9 @@ func (l *ids) standing(call *request.Call) *usedID {
 	if l.isUnlisted(call.Id, used) {
 		return &usedID{outcome: l.unlistedOutcome(call), unlisted: true}
 	}
+	if veiled := l.veilFor(call, used); veiled != nil {
+		return &usedID{outcome: veiled, unlisted: true}
+	}
 	// A peer of format 5 may have named only the submitter of a lost commit.
 	if used != nil && l.isLostCall(used) && len(used.outcome.Signers) == 1 && !l.isOf(used, call) {
 		return &usedID{outcome: unstarted(call, wire.Status_STATUS_TOO_OLD)}

@@ -25,6 +25,10 @@ func timerWarnings(timers ledger.TimerView) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("%slost blocks may have removed those under %.200q; `propose timers` releases them",
 			reason.LateTimers, strings.Join(timers.Held, ", ")))
 	}
+	if len(timers.HeldFor) > 0 {
+		warnings = append(warnings, fmt.Sprintf("%sthose that reach %s are held, since a cut there may have lost a payment; "+
+			"`propose timers` releases them", reason.LateTimers, strings.Join(timers.HeldFor, " or ")))
+	}
 	return warnings
 }
 

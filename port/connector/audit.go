@@ -238,6 +238,9 @@ func compare(status *wire.PortStatus, open []*wire.OpenOrder, books Books, drawn
 			find(Split, &Hold{ID: id, State: state, Terms: terms[id]},
 				"its deal was undecided when the ledger was founded again, so a repair must confirm or cancel it")
 		}
+		if o.Split && verb == port.Try && port.State(o.Found) == port.Confirmed {
+			find(Split, &Hold{ID: id, State: state}, "it is confirmed outside, and a cut has lost the commit of its deal")
+		}
 		if text := contradiction(verb, port.State(o.Found), state); text != "" {
 			find(Split, &Hold{ID: id, State: state}, text)
 			audit.Findings[len(audit.Findings)-1].HoldLost = o.Split && verb == port.Confirm && state == port.Unknown

@@ -43,6 +43,12 @@ func TestAnAuditFindsEachDifference(t *testing.T) {
 			try := &wire.PortOrder{Verb: uint32(port.Try), Id: id[:]}
 			w.splits = []*wire.OpenOrder{{Order: try, Found: uint32(port.Held), Split: true}}
 		},
+		"has lost the commit of its deal": func(w *world) {
+			id := idOf(11)
+			w.drawn, w.states[id] = 11, port.Confirmed
+			try := &wire.PortOrder{Verb: uint32(port.Try), Id: id[:]}
+			w.splits = []*wire.OpenOrder{{Order: try, Found: uint32(port.Confirmed), Split: true}}
+		},
 		"has cancelled it": func(w *world) {
 			w.drawn++
 			w.list(port.Cancel, idOf(11))

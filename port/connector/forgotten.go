@@ -1,11 +1,14 @@
 package connector
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
 
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/wire"
 )
@@ -33,15 +36,54 @@ func (w Witness) nameForgotten(ctx context.Context, audit *Audit, inGaps []Hold,
 		if bookings[hold.ID] != wire.Booking_BOOKING_SPLIT || slices.Contains(open, hold.ID) {
 			continue
 		}
-		finding, call := Finding{Kind: Forgotten, Hold: &hold}, new(port.Call)
+		finding := Finding{Kind: Forgotten, Hold: &hold, Call: audit.callOf(hold.Terms)}
 		by := "its terms name no deal, so find that in your own records"
-		// A contract's own terms may have been chosen by its caller.
-		passedOn := len(audit.Status.GetPort().GetCallers()) > 0
-		if passedOn && json.Unmarshal(hold.Terms, call) == nil && len(call.Signers) > 0 {
-			finding.Call, by = call, fmt.Sprintf("%s submitted its deal to %s as %s", call.Signers[0], call.Root, call.ID)
+		if call := finding.Call; call != nil {
+			by = fmt.Sprintf("%s submitted its deal to %s as %s", call.Signers[0], call.Root, call.ID)
 		}
 		finding.Text = "it is confirmed outside, and a cut has lost it; " + by
 		audit.Findings = append(audit.Findings, finding)
 	}
 	return err
+}
+
+// callOf is nil unless some terms name their deal. A contract's own terms may have been chosen by its caller.
+func (a *Audit) callOf(terms []byte) *port.Call {
+	call := new(port.Call)
+	if len(a.Status.GetPort().GetCallers()) == 0 || json.Unmarshal(terms, call) != nil || len(call.Signers) == 0 {
+		return nil
+	}
+	return call
+}
+
+// account names the deals that the outside system holds or has paid, and of which the ledger has lost all trace. It is nil if the
+// ledger has not asked, or if there may be others. The ledger itself knows the deals of its open orders.
+func (a *Audit) account() *wire.PortAccount {
+	if a.Status.GetUnheardMs() == 0 || len(a.Findings) == 0 || a.Unnamed() != (port.Tally{}) {
+		return nil
+	}
+	account := new(wire.PortAccount)
+	for _, f := range a.Findings {
+		if f.Kind == Problem {
+			return nil
+		}
+		if f.Kind != Forgotten && (f.Kind != Orphan || f.Hold.ID.DrawnBy(a.Status.Drawn)) {
+			continue
+		}
+		call := a.callOf(f.Hold.Terms)
+		if call == nil || !request.ValidName(call.Root) ||
+			request.CheckCallRef(&wire.CallRef{Submitter: call.Signers[0], Id: call.ID}) != nil {
+			return nil
+		}
+		account.Deals = append(account.Deals, &wire.NamedOrder{Root: call.Root, Signers: call.Signers[:1], Call: call.ID})
+	}
+	compare := func(x, y *wire.NamedOrder) int {
+		return cmp.Or(cmp.Compare(x.Root, y.Root), cmp.Compare(x.Signers[0], y.Signers[0]), cmp.Compare(x.Call, y.Call))
+	}
+	slices.SortFunc(account.Deals, compare)
+	account.Deals = slices.CompactFunc(account.Deals, func(x, y *wire.NamedOrder) bool { return compare(x, y) == 0 })
+	if len(account.Deals) > limits.PortSuspects {
+		return nil
+	}
+	return account
 }

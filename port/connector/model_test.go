@@ -56,6 +56,11 @@ type world struct {
 	read        int
 	doubtedFrom []byte
 	again       []byte
+	// These are for a port that has had a cut.
+	unheardMs int64
+	callers   []string
+	terms     map[port.ID][]byte
+	account   *wire.PortAccount
 }
 
 type listing struct {
@@ -125,7 +130,8 @@ func (w *world) expectBooked(within time.Duration, want uint64) {
 func (w *world) status() *wire.PortStatus {
 	last := idOf(w.drawn)
 	status := &wire.PortStatus{
-		Port: &wire.Port{Place: place}, Drawn: [][]byte{last[:]}, Booked: w.booked.Message(), Review: w.review, Again: w.again,
+		Port: &wire.Port{Place: place, Callers: w.callers}, Drawn: [][]byte{last[:]}, Booked: w.booked.Message(), Review: w.review,
+		Again: w.again, UnheardMs: w.unheardMs,
 	}
 	if w.stopped {
 		status.Stop = wire.PortStop_PORT_STOP_BOOKS_DIFFER
@@ -153,7 +159,7 @@ func (w *world) ExchangeOrders(_ context.Context, _ client.Signer, _ string, r c
 			w.hear(answer)
 		}
 		if r.Audit != nil && r.Audit.Review == w.review {
-			w.doubtedFrom = r.Audit.DoubtedFrom
+			w.doubtedFrom, w.account = r.Audit.DoubtedFrom, r.Audit.Account
 		}
 		if r.Audit != nil && r.Audit.Review == w.review && r.Audit.Reconciles == w.stopped {
 			w.stopped, w.review = !w.stopped, w.review+1
@@ -261,7 +267,7 @@ func (w *world) Books(_ context.Context, inquiry connector.Inquiry) (connector.B
 	w.with(func() { states = maps.Clone(w.states) })
 	return connector.BooksOf(inquiry, func(yield func(connector.Hold, error) bool) {
 		for id, state := range states {
-			yield(connector.Hold{ID: id, State: state}, nil)
+			yield(connector.Hold{ID: id, State: state, Terms: w.terms[id]}, nil)
 		}
 	})
 }

@@ -31,6 +31,9 @@ func (r *run) review(ctx context.Context) {
 		began, breaks := time.Now(), r.breaks()
 		reviewing, cancel := context.WithTimeout(ctx, reviewTimeout)
 		audit, err := r.audit(reviewing, false)
+		if err == nil && audit.Status.GetUnheardMs() > 0 && audit.Booked != audit.Confirmed { // Only a thorough one names deals.
+			audit, err = r.audit(reviewing, true)
+		}
 		if errors.Is(err, ErrOtherPlace) {
 			audit, err = r.displaced(reviewing, err)
 		}
@@ -86,5 +89,6 @@ func (r *run) testify(ctx context.Context, audit *Audit, doubtedFrom []byte) {
 			fmt.Errorf("%d findings, such as: %v", len(audit.Findings), last))
 	}
 	verdict := &wire.PortAudit{Review: audit.Status.Review, Reconciles: reconciles, LeftOut: audit.LeftOut, DoubtedFrom: doubtedFrom}
+	verdict.Account = audit.account()
 	r.exchange(ctx, client.PortReport{Audit: verdict})
 }

@@ -401,7 +401,9 @@ type Levelling struct {
 	// From format 6, at any later time: it replaces the sender's last.
 	Deposit *Deposit `protobuf:"bytes,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	// From format 6, in answer to a Done with missed blocks: the sender still holds this tree, which its cut has kept.
-	StillHeld     *Doubt `protobuf:"bytes,20,opt,name=still_held,json=stillHeld,proto3" json:"still_held,omitempty"`
+	StillHeld *Doubt `protobuf:"bytes,20,opt,name=still_held,json=stillHeld,proto3" json:"still_held,omitempty"`
+	// From format 8, after a Done that has promised it, or after a founding.
+	CarriedOut    *CarriedOut `protobuf:"bytes,430,opt,name=carried_out,json=carriedOut,proto3" json:"carried_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +518,13 @@ func (x *Levelling) GetDeposit() *Deposit {
 func (x *Levelling) GetStillHeld() *Doubt {
 	if x != nil {
 		return x.StillHeld
+	}
+	return nil
+}
+
+func (x *Levelling) GetCarriedOut() *CarriedOut {
+	if x != nil {
+		return x.CarriedOut
 	}
 	return nil
 }
@@ -945,7 +954,9 @@ type Standing struct {
 	// From format 6: as in the sender's Fates.
 	Tokens []uint64 `protobuf:"fixed64,20,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	// From format 6: as in the sender's Restart.
-	KeptDeposit   uint64 `protobuf:"varint,14,opt,name=kept_deposit,json=keptDeposit,proto3" json:"kept_deposit,omitempty"`
+	KeptDeposit uint64 `protobuf:"varint,14,opt,name=kept_deposit,json=keptDeposit,proto3" json:"kept_deposit,omitempty"`
+	// From format 8: the sender needs to hear of the calls that the receiver has carried out.
+	AwaitsList    bool `protobuf:"varint,430,opt,name=awaits_list,json=awaitsList,proto3" json:"awaits_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,6 +1096,13 @@ func (x *Standing) GetKeptDeposit() uint64 {
 	return 0
 }
 
+func (x *Standing) GetAwaitsList() bool {
+	if x != nil {
+		return x.AwaitsList
+	}
+	return false
+}
+
 type ExpelledPeer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -1146,7 +1164,9 @@ type Done struct {
 	SentUnfinished bool  `protobuf:"varint,2,opt,name=sent_unfinished,json=sentUnfinished,proto3" json:"sent_unfinished,omitempty"`
 	ForgotMs       int64 `protobuf:"varint,3,opt,name=forgot_ms,json=forgotMs,proto3" json:"forgot_ms,omitempty"`
 	// From format 6: the sender's blocks whose commits it could not list.
-	Missed        *Missed `protobuf:"bytes,4,opt,name=missed,proto3" json:"missed,omitempty"`
+	Missed *Missed `protobuf:"bytes,4,opt,name=missed,proto3" json:"missed,omitempty"`
+	// From format 8: the sender will list the calls that it has carried out, once its ports are in no doubt.
+	ListFollows   bool `protobuf:"varint,430,opt,name=list_follows,json=listFollows,proto3" json:"list_follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1227,13 @@ func (x *Done) GetMissed() *Missed {
 		return x.Missed
 	}
 	return nil
+}
+
+func (x *Done) GetListFollows() bool {
+	if x != nil {
+		return x.ListFollows
+	}
+	return false
 }
 
 // Restart is how far the levelling with one peer has come.
@@ -1424,11 +1451,138 @@ func (x *Missed) GetGone() uint64 {
 	return 0
 }
 
+// Telling is how far two ledgers have come in telling each other of the calls that each has carried out and the other may have lost.
+type Telling struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If it is not zero, the peer has yet to finish. This is the time by which any such call had been made.
+	AwaitedMs int64 `protobuf:"varint,1,opt,name=awaited_ms,json=awaitedMs,proto3" json:"awaited_ms,omitempty"`
+	// How many calls it has named that are still undecided here.
+	Claims uint32 `protobuf:"varint,2,opt,name=claims,proto3" json:"claims,omitempty"`
+	// It is set while this ledger has yet to finish, to the last key that has been looked at.
+	Cursor        *string `protobuf:"bytes,3,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Telling) Reset() {
+	*x = Telling{}
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Telling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Telling) ProtoMessage() {}
+
+func (x *Telling) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Telling.ProtoReflect.Descriptor instead.
+func (*Telling) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Telling) GetAwaitedMs() int64 {
+	if x != nil {
+		return x.AwaitedMs
+	}
+	return 0
+}
+
+func (x *Telling) GetClaims() uint32 {
+	if x != nil {
+		return x.Claims
+	}
+	return 0
+}
+
+func (x *Telling) GetCursor() string {
+	if x != nil && x.Cursor != nil {
+		return *x.Cursor
+	}
+	return ""
+}
+
+// CarriedOut is one page of those calls.
+type CarriedOut struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has its submitter and its id.
+	Calls []*wire.CallRef `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Any UUIDv7 up to this time may be one too. Only the last page has it.
+	UuidsUntilMs  int64 `protobuf:"varint,2,opt,name=uuids_until_ms,json=uuidsUntilMs,proto3" json:"uuids_until_ms,omitempty"`
+	Last          bool  `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CarriedOut) Reset() {
+	*x = CarriedOut{}
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CarriedOut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CarriedOut) ProtoMessage() {}
+
+func (x *CarriedOut) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CarriedOut.ProtoReflect.Descriptor instead.
+func (*CarriedOut) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CarriedOut) GetCalls() []*wire.CallRef {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *CarriedOut) GetUuidsUntilMs() int64 {
+	if x != nil {
+		return x.UuidsUntilMs
+	}
+	return 0
+}
+
+func (x *CarriedOut) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 var File_calltree_ledger_v1_cut_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\x1a\x1ccalltree/v1/consortium.proto\"\x9f\x02\n" +
+	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\x1a\x1ccalltree/v1/consortium.proto\"\x9f\x02\n" +
 	"\x06Commit\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x18\n" +
 	"\acounted\x18\x02 \x01(\rR\acounted\x12\x18\n" +
@@ -1455,7 +1609,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x04ends\x18\x01 \x03(\x04R\x04ends\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\x04R\x04gone\x12\x17\n" +
 	"\agone_ms\x18\x03 \x01(\x03R\x06goneMs\x12\x1b\n" +
-	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\xf6\x04\n" +
+	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\xb8\x05\n" +
 	"\tLevelling\x128\n" +
 	"\bstanding\x18\x01 \x01(\v2\x1c.calltree.ledger.v1.StandingR\bstanding\x12.\n" +
 	"\x04sent\x18\x02 \x01(\v2\x1a.calltree.ledger.v1.RecordR\x04sent\x120\n" +
@@ -1472,7 +1626,9 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	" \x01(\v2\x1a.calltree.ledger.v1.CommitR\ttestimony\x125\n" +
 	"\adeposit\x18\v \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x128\n" +
 	"\n" +
-	"still_held\x18\x14 \x01(\v2\x19.calltree.ledger.v1.DoubtR\tstillHeld\"\xee\x02\n" +
+	"still_held\x18\x14 \x01(\v2\x19.calltree.ledger.v1.DoubtR\tstillHeld\x12@\n" +
+	"\vcarried_out\x18\xae\x03 \x01(\v2\x1e.calltree.ledger.v1.CarriedOutR\n" +
+	"carriedOut\"\xee\x02\n" +
 	"\aDeposit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12<\n" +
 	"\bexpelled\x18\x02 \x03(\v2 .calltree.ledger.v1.ExpelledPeerR\bexpelled\x12!\n" +
@@ -1506,7 +1662,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\tall_heard\x18\x04 \x01(\bR\ballHeard\x12\x1c\n" +
 	"\tcertified\x18x \x03(\fR\tcertified\x12\x1c\n" +
 	"\tclaimants\x18y \x03(\tR\tclaimants\x12\x1b\n" +
-	"\task_again\x18z \x01(\bR\baskAgain\"\xa8\x04\n" +
+	"\task_again\x18z \x01(\bR\baskAgain\"\xca\x04\n" +
 	"\bStanding\x12\x1b\n" +
 	"\tsent_ends\x18\x01 \x03(\x04R\bsentEnds\x12\x1d\n" +
 	"\n" +
@@ -1525,17 +1681,20 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\adeposit\x18\v \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x12\x10\n" +
 	"\x03cut\x18\f \x01(\fR\x03cut\x12\x16\n" +
 	"\x06tokens\x18\x14 \x03(\x06R\x06tokens\x12!\n" +
-	"\fkept_deposit\x18\x0e \x01(\x04R\vkeptDepositB\x0f\n" +
+	"\fkept_deposit\x18\x0e \x01(\x04R\vkeptDeposit\x12 \n" +
+	"\vawaits_list\x18\xae\x03 \x01(\bR\n" +
+	"awaitsListB\x0f\n" +
 	"\r_heard_height\":\n" +
 	"\fExpelledPeer\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x12\n" +
-	"\x04cuts\x18\x02 \x01(\rR\x04cuts\"\xa1\x01\n" +
+	"\x04cuts\x18\x02 \x01(\rR\x04cuts\"\xc5\x01\n" +
 	"\x04Done\x12\x1f\n" +
 	"\vunlisted_ms\x18\x01 \x01(\x03R\n" +
 	"unlistedMs\x12'\n" +
 	"\x0fsent_unfinished\x18\x02 \x01(\bR\x0esentUnfinished\x12\x1b\n" +
 	"\tforgot_ms\x18\x03 \x01(\x03R\bforgotMs\x122\n" +
-	"\x06missed\x18\x04 \x01(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\"\xc2\x03\n" +
+	"\x06missed\x18\x04 \x01(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\x12\"\n" +
+	"\flist_follows\x18\xae\x03 \x01(\bR\vlistFollows\"\xc2\x03\n" +
 	"\aRestart\x12\x17\n" +
 	"\aown_cut\x18\x01 \x01(\bR\x06ownCut\x124\n" +
 	"\x06theirs\x18\x02 \x01(\v2\x1c.calltree.ledger.v1.StandingR\x06theirs\x12\x16\n" +
@@ -1558,7 +1717,18 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\vlast_height\x18\x02 \x01(\x04R\n" +
 	"lastHeight\x12\x19\n" +
 	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12\x12\n" +
-	"\x04gone\x18\x04 \x01(\x04R\x04goneB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\x04gone\x18\x04 \x01(\x04R\x04gone\"h\n" +
+	"\aTelling\x12\x1d\n" +
+	"\n" +
+	"awaited_ms\x18\x01 \x01(\x03R\tawaitedMs\x12\x16\n" +
+	"\x06claims\x18\x02 \x01(\rR\x06claims\x12\x1b\n" +
+	"\x06cursor\x18\x03 \x01(\tH\x00R\x06cursor\x88\x01\x01B\t\n" +
+	"\a_cursor\"r\n" +
+	"\n" +
+	"CarriedOut\x12*\n" +
+	"\x05calls\x18\x01 \x03(\v2\x14.calltree.v1.CallRefR\x05calls\x12$\n" +
+	"\x0euuids_until_ms\x18\x02 \x01(\x03R\fuuidsUntilMs\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\bR\x04lastB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_cut_proto_rawDescOnce sync.Once
@@ -1572,7 +1742,7 @@ func file_calltree_ledger_v1_cut_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_cut_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_calltree_ledger_v1_cut_proto_goTypes = []any{
 	(*Commit)(nil),          // 0: calltree.ledger.v1.Commit
 	(*Certified)(nil),       // 1: calltree.ledger.v1.Certified
@@ -1588,8 +1758,11 @@ var file_calltree_ledger_v1_cut_proto_goTypes = []any{
 	(*Done)(nil),            // 11: calltree.ledger.v1.Done
 	(*Restart)(nil),         // 12: calltree.ledger.v1.Restart
 	(*Missed)(nil),          // 13: calltree.ledger.v1.Missed
-	(*wire.Limits)(nil),     // 14: calltree.v1.Limits
-	(*wire.Activation)(nil), // 15: calltree.v1.Activation
+	(*Telling)(nil),         // 14: calltree.ledger.v1.Telling
+	(*CarriedOut)(nil),      // 15: calltree.ledger.v1.CarriedOut
+	(*wire.Limits)(nil),     // 16: calltree.v1.Limits
+	(*wire.Activation)(nil), // 17: calltree.v1.Activation
+	(*wire.CallRef)(nil),    // 18: calltree.v1.CallRef
 }
 var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
 	1,  // 0: calltree.ledger.v1.Commit.certified:type_name -> calltree.ledger.v1.Certified
@@ -1607,23 +1780,25 @@ var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
 	0,  // 12: calltree.ledger.v1.Levelling.testimony:type_name -> calltree.ledger.v1.Commit
 	5,  // 13: calltree.ledger.v1.Levelling.deposit:type_name -> calltree.ledger.v1.Deposit
 	7,  // 14: calltree.ledger.v1.Levelling.still_held:type_name -> calltree.ledger.v1.Doubt
-	10, // 15: calltree.ledger.v1.Deposit.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	14, // 16: calltree.ledger.v1.Deposit.limits:type_name -> calltree.v1.Limits
-	15, // 17: calltree.ledger.v1.Deposit.activations:type_name -> calltree.v1.Activation
-	10, // 18: calltree.ledger.v1.Deposit.accepted:type_name -> calltree.ledger.v1.ExpelledPeer
-	15, // 19: calltree.ledger.v1.LostSchedule.activations:type_name -> calltree.v1.Activation
-	15, // 20: calltree.ledger.v1.LostSchedule.kept:type_name -> calltree.v1.Activation
-	0,  // 21: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
-	10, // 22: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	13, // 23: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
-	5,  // 24: calltree.ledger.v1.Standing.deposit:type_name -> calltree.ledger.v1.Deposit
-	13, // 25: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
-	9,  // 26: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	15, // 15: calltree.ledger.v1.Levelling.carried_out:type_name -> calltree.ledger.v1.CarriedOut
+	10, // 16: calltree.ledger.v1.Deposit.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	16, // 17: calltree.ledger.v1.Deposit.limits:type_name -> calltree.v1.Limits
+	17, // 18: calltree.ledger.v1.Deposit.activations:type_name -> calltree.v1.Activation
+	10, // 19: calltree.ledger.v1.Deposit.accepted:type_name -> calltree.ledger.v1.ExpelledPeer
+	17, // 20: calltree.ledger.v1.LostSchedule.activations:type_name -> calltree.v1.Activation
+	17, // 21: calltree.ledger.v1.LostSchedule.kept:type_name -> calltree.v1.Activation
+	0,  // 22: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
+	10, // 23: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	13, // 24: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
+	5,  // 25: calltree.ledger.v1.Standing.deposit:type_name -> calltree.ledger.v1.Deposit
+	13, // 26: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
+	9,  // 27: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
+	18, // 28: calltree.ledger.v1.CarriedOut.calls:type_name -> calltree.v1.CallRef
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_cut_proto_init() }
@@ -1633,13 +1808,14 @@ func file_calltree_ledger_v1_cut_proto_init() {
 	}
 	file_calltree_ledger_v1_cut_proto_msgTypes[9].OneofWrappers = []any{}
 	file_calltree_ledger_v1_cut_proto_msgTypes[12].OneofWrappers = []any{}
+	file_calltree_ledger_v1_cut_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_cut_proto_rawDesc), len(file_calltree_ledger_v1_cut_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

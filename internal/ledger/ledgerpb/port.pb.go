@@ -55,6 +55,10 @@ type PortBook struct {
 	Again [][]byte `protobuf:"bytes,227,rep,name=again,proto3" json:"again,omitempty"`
 	// As in PortStatus.
 	UnnamedMs int64 `protobuf:"varint,350,opt,name=unnamed_ms,json=unnamedMs,proto3" json:"unnamed_ms,omitempty"`
+	UnheardMs int64 `protobuf:"varint,430,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`
+	// The accounts that too few witnesses have given so far, and the deals of the one on which they have agreed.
+	Accounts  []*Testimony       `protobuf:"bytes,431,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Suspected []*wire.NamedOrder `protobuf:"bytes,432,rep,name=suspected,proto3" json:"suspected,omitempty"`
 	// It is filled only in a saved ledger, in the order of the ids.
 	Entries       []*PortEntry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -208,6 +212,27 @@ func (x *PortBook) GetUnnamedMs() int64 {
 		return x.UnnamedMs
 	}
 	return 0
+}
+
+func (x *PortBook) GetUnheardMs() int64 {
+	if x != nil {
+		return x.UnheardMs
+	}
+	return 0
+}
+
+func (x *PortBook) GetAccounts() []*Testimony {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *PortBook) GetSuspected() []*wire.NamedOrder {
+	if x != nil {
+		return x.Suspected
+	}
+	return nil
 }
 
 func (x *PortBook) GetEntries() []*PortEntry {
@@ -390,7 +415,7 @@ var File_calltree_ledger_v1_port_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_port_proto_rawDesc = "" +
 	"\n" +
-	"\x1dcalltree/ledger/v1/port.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/port.proto\"\xd4\x04\n" +
+	"\x1dcalltree/ledger/v1/port.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/port.proto\"\xe8\x05\n" +
 	"\bPortBook\x12%\n" +
 	"\x04port\x18\x01 \x01(\v2\x11.calltree.v1.PortR\x04port\x12\x14\n" +
 	"\x05drawn\x18\x02 \x03(\fR\x05drawn\x12.\n" +
@@ -411,7 +436,11 @@ const file_calltree_ledger_v1_port_proto_rawDesc = "" +
 	"\aforgone\x18\xe2\x01 \x03(\fR\aforgone\x12\x15\n" +
 	"\x05again\x18\xe3\x01 \x03(\fR\x05again\x12\x1e\n" +
 	"\n" +
-	"unnamed_ms\x18\xde\x02 \x01(\x03R\tunnamedMs\x127\n" +
+	"unnamed_ms\x18\xde\x02 \x01(\x03R\tunnamedMs\x12\x1e\n" +
+	"\n" +
+	"unheard_ms\x18\xae\x03 \x01(\x03R\tunheardMs\x12:\n" +
+	"\baccounts\x18\xaf\x03 \x03(\v2\x1d.calltree.ledger.v1.TestimonyR\baccounts\x126\n" +
+	"\tsuspected\x18\xb0\x03 \x03(\v2\x17.calltree.v1.NamedOrderR\tsuspected\x127\n" +
 	"\aentries\x18\v \x03(\v2\x1d.calltree.ledger.v1.PortEntryR\aentries\"\xb9\x02\n" +
 	"\tPortEntry\x12*\n" +
 	"\x04open\x18\x01 \x01(\v2\x16.calltree.v1.OpenOrderR\x04open\x12\x16\n" +
@@ -441,27 +470,30 @@ func file_calltree_ledger_v1_port_proto_rawDescGZIP() []byte {
 
 var file_calltree_ledger_v1_port_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_calltree_ledger_v1_port_proto_goTypes = []any{
-	(*PortBook)(nil),       // 0: calltree.ledger.v1.PortBook
-	(*PortEntry)(nil),      // 1: calltree.ledger.v1.PortEntry
-	(*Testimony)(nil),      // 2: calltree.ledger.v1.Testimony
-	(*wire.Port)(nil),      // 3: calltree.v1.Port
-	(*wire.PortTally)(nil), // 4: calltree.v1.PortTally
-	(wire.PortStop)(0),     // 5: calltree.v1.PortStop
-	(*wire.OpenOrder)(nil), // 6: calltree.v1.OpenOrder
+	(*PortBook)(nil),        // 0: calltree.ledger.v1.PortBook
+	(*PortEntry)(nil),       // 1: calltree.ledger.v1.PortEntry
+	(*Testimony)(nil),       // 2: calltree.ledger.v1.Testimony
+	(*wire.Port)(nil),       // 3: calltree.v1.Port
+	(*wire.PortTally)(nil),  // 4: calltree.v1.PortTally
+	(wire.PortStop)(0),      // 5: calltree.v1.PortStop
+	(*wire.NamedOrder)(nil), // 6: calltree.v1.NamedOrder
+	(*wire.OpenOrder)(nil),  // 7: calltree.v1.OpenOrder
 }
 var file_calltree_ledger_v1_port_proto_depIdxs = []int32{
 	3, // 0: calltree.ledger.v1.PortBook.port:type_name -> calltree.v1.Port
 	4, // 1: calltree.ledger.v1.PortBook.booked:type_name -> calltree.v1.PortTally
 	5, // 2: calltree.ledger.v1.PortBook.stop:type_name -> calltree.v1.PortStop
 	2, // 3: calltree.ledger.v1.PortBook.audits:type_name -> calltree.ledger.v1.Testimony
-	1, // 4: calltree.ledger.v1.PortBook.entries:type_name -> calltree.ledger.v1.PortEntry
-	6, // 5: calltree.ledger.v1.PortEntry.open:type_name -> calltree.v1.OpenOrder
-	2, // 6: calltree.ledger.v1.PortEntry.testimonies:type_name -> calltree.ledger.v1.Testimony
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 4: calltree.ledger.v1.PortBook.accounts:type_name -> calltree.ledger.v1.Testimony
+	6, // 5: calltree.ledger.v1.PortBook.suspected:type_name -> calltree.v1.NamedOrder
+	1, // 6: calltree.ledger.v1.PortBook.entries:type_name -> calltree.ledger.v1.PortEntry
+	7, // 7: calltree.ledger.v1.PortEntry.open:type_name -> calltree.v1.OpenOrder
+	2, // 8: calltree.ledger.v1.PortEntry.testimonies:type_name -> calltree.ledger.v1.Testimony
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_port_proto_init() }

@@ -49,6 +49,41 @@ func (m *PortBook) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Suspected) > 0 {
+		for iNdEx := len(m.Suspected) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Suspected[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1b
+			i--
+			dAtA[i] = 0x82
+		}
+	}
+	if len(m.Accounts) > 0 {
+		for iNdEx := len(m.Accounts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Accounts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
+	if m.UnheardMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnheardMs))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.UnnamedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnnamedMs))
 		i--
@@ -458,6 +493,21 @@ func (m *PortBook) SizeVT() (n int) {
 	}
 	if m.UnnamedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnnamedMs))
+	}
+	if m.UnheardMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnheardMs))
+	}
+	if len(m.Accounts) > 0 {
+		for _, e := range m.Accounts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Suspected) > 0 {
+		for _, e := range m.Suspected {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1095,6 +1145,93 @@ func (m *PortBook) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 430:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnheardMs", wireType)
+			}
+			m.UnheardMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnheardMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 431:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Accounts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Accounts = append(m.Accounts, &Testimony{})
+			if err := m.Accounts[len(m.Accounts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 432:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspected", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Suspected = append(m.Suspected, &wirepb.NamedOrder{})
+			if err := m.Suspected[len(m.Suspected)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -863,6 +863,8 @@ type Stream struct {
 	DepositedCuts uint32 `protobuf:"varint,88,opt,name=deposited_cuts,json=depositedCuts,proto3" json:"deposited_cuts,omitempty"`
 	// From format 7: the peer is a founder, and this ledger has joined later and has yet to name it in a proposal.
 	Unnamed bool `protobuf:"varint,110,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	// From format 8, after a cut or a new founding.
+	Telling *Telling `protobuf:"bytes,430,opt,name=telling,proto3" json:"telling,omitempty"`
 	// From format 8: the peer's next batch, if its commits cannot be read. The stream stands still there.
 	Unreadable uint64 `protobuf:"varint,160,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// From format 8: how many of the peer's messages could not be read, and the time of the latest.
@@ -1240,6 +1242,13 @@ func (x *Stream) GetUnnamed() bool {
 		return x.Unnamed
 	}
 	return false
+}
+
+func (x *Stream) GetTelling() *Telling {
+	if x != nil {
+		return x.Telling
+	}
+	return nil
 }
 
 func (x *Stream) GetUnreadable() uint64 {
@@ -3602,7 +3611,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x0emembers_stored\x18< \x01(\bR\rmembersStored\x12,\n" +
 	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x128\n" +
 	"\vheld_timers\x18P \x01(\v2\x17.calltree.v1.HeldTimersR\n" +
-	"heldTimers\"\xe2\x0f\n" +
+	"heldTimers\"\x9a\x10\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3658,7 +3667,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\tdeposited\x18V \x01(\x04R\tdeposited\x12\x16\n" +
 	"\x06forges\x18W \x01(\bR\x06forges\x12%\n" +
 	"\x0edeposited_cuts\x18X \x01(\rR\rdepositedCuts\x12\x18\n" +
-	"\aunnamed\x18n \x01(\bR\aunnamed\x12\x1f\n" +
+	"\aunnamed\x18n \x01(\bR\aunnamed\x126\n" +
+	"\atelling\x18\xae\x03 \x01(\v2\x1b.calltree.ledger.v1.TellingR\atelling\x12\x1f\n" +
 	"\n" +
 	"unreadable\x18\xa0\x01 \x01(\x04R\n" +
 	"unreadable\x12\x17\n" +
@@ -3969,12 +3979,13 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*Standing)(nil),             // 42: calltree.ledger.v1.Standing
 	(*Done)(nil),                 // 43: calltree.ledger.v1.Done
 	(*Missed)(nil),               // 44: calltree.ledger.v1.Missed
-	(*Tree)(nil),                 // 45: calltree.ledger.v1.Tree
-	(*Ask)(nil),                  // 46: calltree.ledger.v1.Ask
-	(*wire.PlannedHold)(nil),     // 47: calltree.v1.PlannedHold
-	(*wire.Firing)(nil),          // 48: calltree.v1.Firing
-	(*Call)(nil),                 // 49: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 50: calltree.v1.Fault
+	(*Telling)(nil),              // 45: calltree.ledger.v1.Telling
+	(*Tree)(nil),                 // 46: calltree.ledger.v1.Tree
+	(*Ask)(nil),                  // 47: calltree.ledger.v1.Ask
+	(*wire.PlannedHold)(nil),     // 48: calltree.v1.PlannedHold
+	(*wire.Firing)(nil),          // 49: calltree.v1.Firing
+	(*Call)(nil),                 // 50: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 51: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	2,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
@@ -4019,35 +4030,36 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	44, // 39: calltree.ledger.v1.Stream.missed:type_name -> calltree.ledger.v1.Missed
 	44, // 40: calltree.ledger.v1.Stream.own_missed:type_name -> calltree.ledger.v1.Missed
 	35, // 41: calltree.ledger.v1.Stream.deposit:type_name -> calltree.ledger.v1.Deposit
-	45, // 42: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 43: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 44: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	19, // 45: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 46: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 47: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	46, // 48: calltree.ledger.v1.Presence.asks:type_name -> calltree.ledger.v1.Ask
-	47, // 49: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	48, // 50: calltree.ledger.v1.Attempt.firing:type_name -> calltree.v1.Firing
-	47, // 51: calltree.ledger.v1.Attempt.orders:type_name -> calltree.v1.PlannedHold
-	49, // 52: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 53: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	50, // 54: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	0,  // 55: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	18, // 56: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	17, // 57: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	16, // 58: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	16, // 59: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	14, // 60: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
-	13, // 61: calltree.ledger.v1.Hold.edits:type_name -> calltree.ledger.v1.Edit
-	17, // 62: calltree.ledger.v1.Edit.before:type_name -> calltree.ledger.v1.Change
-	15, // 63: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
-	15, // 64: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
-	22, // 65: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	45, // 42: calltree.ledger.v1.Stream.telling:type_name -> calltree.ledger.v1.Telling
+	46, // 43: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 44: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 45: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	19, // 46: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 47: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 48: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	47, // 49: calltree.ledger.v1.Presence.asks:type_name -> calltree.ledger.v1.Ask
+	48, // 50: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	49, // 51: calltree.ledger.v1.Attempt.firing:type_name -> calltree.v1.Firing
+	48, // 52: calltree.ledger.v1.Attempt.orders:type_name -> calltree.v1.PlannedHold
+	50, // 53: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 54: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	51, // 55: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	0,  // 56: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
+	18, // 57: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	17, // 58: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	16, // 59: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	16, // 60: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	14, // 61: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
+	13, // 62: calltree.ledger.v1.Hold.edits:type_name -> calltree.ledger.v1.Edit
+	17, // 63: calltree.ledger.v1.Edit.before:type_name -> calltree.ledger.v1.Change
+	15, // 64: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
+	15, // 65: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
+	22, // 66: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }

@@ -67,6 +67,8 @@ type Book struct {
 	// bytes counts the open orders' terms, and trying each submitter's listed tries.
 	bytes  int
 	trying map[string]int
+	// earlier has the entries from before the latest cut.
+	earlier map[Deal][]Entry
 }
 
 type listing struct {
@@ -86,11 +88,12 @@ func New(opened *wire.Port, cuts uint32, random uint64) *Book {
 
 // Restore takes what Save returned, and keeps it.
 func Restore(saved *ledgerpb.PortBook) *Book {
-	b := &Book{PortBook: saved, entries: map[port.ID]Entry{}, trying: map[string]int{}}
+	b := &Book{PortBook: saved, entries: map[port.ID]Entry{}, trying: map[string]int{}, earlier: map[Deal][]Entry{}}
 	for _, state := range saved.Entries {
 		e := Entry{state}
 		b.entries[e.ID()] = e
 		b.count(e, 1)
+		b.noteEarlier(e)
 		if e.Cursor != 0 {
 			b.listed = append(b.listed, listing{e.Cursor, e})
 		}
@@ -160,6 +163,7 @@ func (b *Book) Place(open *wire.OpenOrder, now *ledgerpb.Clock) Entry {
 	e := Entry{&ledgerpb.PortEntry{Open: open, AnsweredBefore: b.Answered}}
 	b.entries[e.ID()] = e
 	b.count(e, 1)
+	b.noteEarlier(e)
 	b.List(e, e.Verb(), now)
 	if e.Verb() == port.Try && b.SilentAtMs == 0 {
 		b.SilentAtMs = now.ActiveMs + b.patienceMs()
@@ -187,6 +191,7 @@ func (b *Book) Split(e Entry, found port.State, now *ledgerpb.Clock) {
 // Close forgets an entry.
 func (b *Book) Close(e Entry) {
 	b.count(e, -1)
+	b.forgetEarlier(e)
 	delete(b.entries, e.ID())
 	e.Cursor = 0
 	b.prune()
@@ -260,8 +265,10 @@ func (b *Book) StopForCut(cuts uint32, random uint64, now *ledgerpb.Clock) {
 	for _, e := range listed {
 		b.List(e, e.Verb(), now)
 	}
+	clear(b.earlier)
 	for _, e := range b.entries {
 		e.Doubtful = true
+		b.noteEarlier(e)
 	}
 }
 
@@ -271,7 +278,8 @@ func (b *Book) Status(now *ledgerpb.Clock) *wire.PortStatus {
 		Port: b.Port, Drawn: slices.Clone(b.Drawn), Booked: b.Booked, Stop: b.Stop, Review: b.Review, Silent: b.Silent(now),
 		Tries: uint32(b.counts[Trying]), Held: uint32(b.counts[Holding]), Endings: uint32(b.counts[Ending]),
 		Splits: uint32(b.counts[Split]),
-		Window: b.Window, HeardMs: slices.Clone(b.HeardMs), Revoked: slices.Clone(b.Revoked), UnnamedMs: b.UnnamedMs,
+		Window: b.Window, HeardMs: slices.Clone(b.HeardMs), Revoked: slices.Clone(b.Revoked),
+		UnnamedMs: b.UnnamedMs, UnheardMs: b.UnheardMs, Suspected: uint32(len(b.Suspected)),
 	}
 	if len(b.Again) > 0 {
 		status.Again = b.Again[0]

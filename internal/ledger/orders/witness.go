@@ -24,7 +24,7 @@ func (b *Book) Change(changed *wire.Port) {
 				heard[seat] = b.HeardMs[was]
 			}
 		}
-		b.HeardMs, b.Audits, b.Doubts, b.Port = heard, nil, nil, changed
+		b.HeardMs, b.Audits, b.Accounts, b.Doubts, b.Port = heard, nil, nil, nil, changed
 		if doubted {
 			b.Doubt(from)
 		}
@@ -94,6 +94,7 @@ func (b *Book) TakeAudit(seat int, audit *wire.PortAudit) {
 		return
 	}
 	b.noteDoubt(seat, audit.DoubtedFrom)
+	b.takeAccount(seat, audit.Account)
 	var digest []byte
 	if audit.Reconciles {
 		hash := identity.Hash("calltree audit", fmt.Appendf(nil, "%x", audit.LeftOut))
@@ -101,6 +102,9 @@ func (b *Book) TakeAudit(seat int, audit *wire.PortAudit) {
 	}
 	var agreed bool
 	b.Audits, agreed = b.add(b.Audits, 1<<seat, digest)
+	if agreed && audit.Reconciles {
+		b.AwaitAccount(0)
+	}
 	switch {
 	case !agreed, audit.Reconciles && len(b.Again) > 0:
 	case !audit.Reconciles && !b.Stopped():

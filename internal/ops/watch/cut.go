@@ -97,6 +97,14 @@ func (h *Health) addCut(trust *receipt.Trust) {
 		}
 	}
 	for _, peer := range h.Inspection.GetPeers() {
+		if peer.Untold {
+			h.problem("decides only calls with a new UUIDv7, until %s has said which lost calls it or its ports have carried out: "+
+				"start that ledger and repair its ports, or else see `propose reconciled`", peer.Ledger)
+		}
+		if peer.Claims > 0 {
+			h.Warnings = append(h.Warnings, fmt.Sprintf("%s says that it has carried out %d calls that this ledger has lost; each is "+
+				"split when it reaches that ledger again, or at `propose reconciled`", peer.Ledger, peer.Claims))
+		}
 		if peer.Doubted > 0 && len(peer.Unheard) > 0 {
 			h.problem("keeps %d trees of %s in doubt, since %s may have committed them before its cut and has shown it no certificate: "+
 				"if %[2]s has expelled that ledger, or either has yet to switch its format, put that right first. "+

@@ -46,8 +46,12 @@ func WhySuspended(status *wire.PortStatus) string {
 }
 
 // WhyUnnamed says what a port waits for, if its outside system has carried out lost deals that no repair has named.
-const WhyUnnamed = "has paid for deals that a cut has lost and nobody has named, so it refuses every id but a new UUIDv7 " +
+const WhyUnnamed = "has paid for deals that a cut has lost and nobody has named, so only calls with a new UUIDv7 are decided " +
 	"until `propose port-repair --paid DEAL --all-named`"
+
+// WhyUnheard says what a port waits for, if its witnesses have not said which lost deals its outside system has paid.
+const WhyUnheard = "has not said what it has paid in lost blocks, so only calls with a new UUIDv7 are decided until its " +
+	"witnesses have audited it, or else until `propose port-repair --paid DEAL --all-named`"
 
 // judgePort leaves splits to the validators' warnings, which need no key.
 func (h *Health) judgePort(status *wire.PortStatus, nowMs int64) {
@@ -62,6 +66,12 @@ func (h *Health) judgePort(status *wire.PortStatus, nowMs int64) {
 	}
 	if status.UnnamedMs > 0 {
 		h.problem("its port %s %s", p.Name, WhyUnnamed)
+	} else if status.UnheardMs > 0 {
+		h.problem("its port %s %s", p.Name, WhyUnheard)
+	}
+	if status.Suspected > 0 {
+		h.problem("its port %s may have paid %d deals in lost blocks, which wait until `port audit` reconciles",
+			p.Name, status.Suspected)
 	}
 	if status.Stop == wire.PortStop_PORT_STOP_CUT {
 		h.problem("its port %s takes no deals since a cut or a new founding, until `port audit` reconciles", p.Name)

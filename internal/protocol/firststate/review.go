@@ -24,7 +24,7 @@ func Review(path string, genesis *wire.LedgerGenesis, members []*wire.Member, ha
 		empty = false
 		owner, _, _ := strings.Cut(strings.TrimPrefix(key, request.TimerPrefix), "/")
 		switch _, isRecord := ledger.RecordOf(line.Value); {
-		case strings.HasPrefix(key, ledger.UsedPrefix):
+		case strings.HasPrefix(key, ledger.UsedPrefix), strings.HasPrefix(key, ledger.AppliedPrefix):
 		case strings.HasPrefix(key, ledger.PortPrefix):
 			return ports.check(ledger.ImportedPort(key, line.Value))
 		case !has(owner):

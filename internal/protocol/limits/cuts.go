@@ -9,6 +9,9 @@ const (
 // RecordBytes is the size past which a batch's commits go on in another record. One must fit in a batch with all its proofs.
 const RecordBytes = 8 << 10
 
+// ClaimedCalls is how many undecided calls one peer can say that it has carried out.
+const ClaimedCalls = 1 << 18
+
 // LevelledBytes is how much of its records a block sends to one peer after a cut.
 const LevelledBytes = 512 << 10
 

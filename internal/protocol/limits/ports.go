@@ -14,6 +14,7 @@ const (
 	PortPageBytes   = 512 << 10 // one witness's pages of one block end once they pass this
 	PortReports     = 16        // of one witness to one port, in one block
 	PortLeftOut     = 1000      // parts that one audit leaves out
+	PortSuspects    = 256       // deals that one audit names as perhaps paid in lost blocks
 	PortOpenBytes   = 32 << 20  // the terms of one port's open orders
 
 	DefaultPortPatienceMs = 4000

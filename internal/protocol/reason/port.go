@@ -13,9 +13,13 @@ var (
 	PortFull        = define("port_full", "port %s has as many orders as it can carry")
 	PortPaid        = define("port_paid", "port %s has carried out this call once, in a block that a cut has lost, so it is split")
 	PortMayHavePaid = define("port_may_have_paid",
-		"port %s may have carried out this call in a block that a cut has lost: keep its id until operators have named those deals")
+		"port %s may have carried out this call in a block that a cut has lost: keep its id until that is known")
 	PortBusy = define("port_busy", "the outside system behind port %s cannot grant this now")
 )
+
+// PeerMayHavePaid is why a root does not decide a call after its cut or its founding.
+var PeerMayHavePaid = define("peer_may_have_paid",
+	"ledger %s or one of its ports may have carried out this call in a lost block: keep its id until that is known")
 
 // IsOfPort reports whether a refusal is a port's, and says nothing of that port's ledger.
 func (c Cause) IsOfPort() bool {

@@ -20,6 +20,8 @@ var (
 		"ledger %s has lost blocks in which this timer may have fired, so it waits until its contract sets it again or removes it")
 	TimerHeld = define("timer_held",
 		"lost blocks may have removed this timer, so it is held until its contract sets it again or `propose timers %s` releases it")
+	TimerAwaitsPeer = define("timer_awaits_peer",
+		"ledger %s has had a cut, which may have lost a payment, so this timer is held until `propose timers %s` releases it")
 )
 
 // Why held timers were not released.

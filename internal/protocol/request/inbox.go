@@ -85,6 +85,12 @@ func checkSent(query *wire.Query, sent *wire.SharedDraft) error {
 	return CheckCurrent(call)
 }
 
+// AwaitsPorts reports whether an outcome says that a call may have been carried out in lost blocks, and that the root is finding
+// out. A later attempt may learn more.
+func AwaitsPorts(outcome *wire.Outcome) bool {
+	return outcome.Status == wire.Status_STATUS_TOO_OLD && outcome.Standing.GetFault() != nil
+}
+
 // Over reports whether a call with this outcome will never run again. One that is too old only until a cut has been dealt
 // with has a standing outcome.
 func Over(outcome *wire.Outcome) bool {

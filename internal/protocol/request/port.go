@@ -36,6 +36,7 @@ func IsJournal(event *wire.Event) bool {
 func CheckPortQuery(query *wire.PortQuery) error {
 	report, ids := query.GetReport(), query.GetBookings().GetIds()
 	leftOut, doubted := report.GetAudit().GetLeftOut(), report.GetAudit().GetDoubtedFrom()
+	accounted := report.GetAudit().GetAccount().GetDeals()
 	switch after := query.GetOpenAfter(); {
 	case len(report.GetAnswers()) > limits.PortPageOrders || report.GetLimit() > limits.PortPageOrders:
 		return fmt.Errorf("a report can have %d answers at most, and ask for as many orders", limits.PortPageOrders)
@@ -45,6 +46,8 @@ func CheckPortQuery(query *wire.PortQuery) error {
 		return errOrderID
 	case len(leftOut) > limits.PortLeftOut || slices.ContainsFunc(leftOut, isNoPart):
 		return fmt.Errorf("an audit can leave out %d parts, each named by 1 to %d bytes", limits.PortLeftOut, limits.NameBytes)
+	case len(accounted) > limits.PortSuspects || slices.ContainsFunc(accounted, namesNoDeal):
+		return fmt.Errorf("an audit can name %d deals, each by its root, its submitter and its id", limits.PortSuspects)
 	}
 	for _, answer := range report.GetAnswers() {
 		if err := checkPortAnswer(answer); err != nil {
@@ -155,7 +158,7 @@ func FlawOfRepair(repair *wire.PortRepair) *Flaw {
 		ids[string(order.Id)], sound = true, sound && !isNoOrderID(order.Id) && namesDealOrNone(order)
 	}
 	for _, deal := range repair.Paid {
-		sound = sound && deal.Root != "" && len(deal.Id) == 0 && namesDealOrNone(deal)
+		sound = sound && !namesNoDeal(deal)
 	}
 	for _, order := range repair.Deals {
 		sound = sound && ids[string(order.Id)] && namesDealOrNone(order)
@@ -164,6 +167,10 @@ func FlawOfRepair(repair *wire.PortRepair) *Flaw {
 		return flaw(reason.BadRepair, limits.PortTermsBytes)
 	}
 	return nil
+}
+
+func namesNoDeal(deal *wire.NamedOrder) bool {
+	return deal.Root == "" || len(deal.Id) > 0 || !namesDealOrNone(deal)
 }
 
 func namesDealOrNone(order *wire.NamedOrder) bool {

@@ -68,7 +68,7 @@ func FlawOfRelease(held, kept *wire.HeldTimers) *Flaw {
 		return flaw(reason.TooManyKept, limits.KeptTimerPrefixes)
 	}
 	for _, prefix := range kept.Prefixes {
-		if !HoldsTimers(held, prefix) || len(prefix) > limits.NameBytes+1+limits.TimerNameBytes {
+		if !HoldsTimers(held, prefix) && len(held.Peers) == 0 || len(prefix) > limits.NameBytes+1+limits.TimerNameBytes {
 			return flaw(reason.NotHeld, fmt.Sprintf("%.80q", prefix))
 		}
 	}

@@ -9,7 +9,7 @@ import { describe } from "./errors.js";
 import { decode, hex, same } from "./format.js";
 import { type Outcome as Certified, SignedCallSchema, Status } from "./gen/calltree/v1/call_pb.js";
 import * as limits from "./limits.js";
-import { CertifiedOutcome } from "./outcome.js";
+import { awaitedFault, CertifiedOutcome } from "./outcome.js";
 import { aboutCall } from "./participants.js";
 import { CalltreeError, type Outcome, type Statement } from "./results.js";
 import { forOtherCut, missesCut } from "./consent.js";
@@ -75,6 +75,13 @@ async function follow(flight: Flight): Promise<Outcome> {
     const outcome = new CertifiedOutcome(certified, statement, applied, draft.openingKey);
     const { error } = outcome;
     if (!error) return outcome;
+    if (awaitedFault(certified) && submitter && performance.now() + longestBackoffMs <= retryUntil) {
+      [current, nonce, attempt] = [false, undefined, Math.max(attempt, outcome.attempt) + 1];
+      signed = await setTimeout(longestBackoffMs, undefined, { signal })
+        .then(() => signedInTime(draft.retry(attempt, submitter, sign), signal))
+        .catch(() => Promise.reject(error));
+      continue;
+    }
     if (outcome.status !== "refused") throw error;
 
     const ofEarlierSubmission = outcome.attempt > attempt || (attempt === 1 && certified.repeated && !nonce);

@@ -25,6 +25,10 @@ const doubts = {
   unknown: ["no_record", "the ledger remembers no such call that this signer may see"],
 } as const;
 
+/** Says why a call may have been carried out in lost blocks, while its root is finding out. A later attempt may learn more. */
+export const awaitedFault = (certified: Certified) =>
+  certified.status === Status.TOO_OLD ? certified.standing?.fault : undefined;
+
 export class CertifiedOutcome implements Outcome {
   readonly #certified: Certified;
   readonly #statement: Statement;
@@ -124,7 +128,8 @@ export class CertifiedOutcome implements Outcome {
     if (fault) return faultError(fault, this);
     if (this.status !== "too_old" && this.status !== "running" && this.status !== "unknown") return undefined;
     const [code, reason] = doubts[this.status];
-    return new CalltreeError("unknown", code, reason, details);
+    const awaited = awaitedFault(this.#certified);
+    return new CalltreeError("unknown", code, awaited ? reasonOf(awaited) : reason, details);
   }
 
   get unjudged(): Outcome["unjudged"] {

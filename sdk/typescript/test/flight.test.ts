@@ -68,6 +68,34 @@ test("an old dry run does not answer a new one", async (t) => {
   await assert.rejects(flying, { kind: "rejected", code: "insufficient" });
 });
 
+test("a call that a port may have paid is sent again while there is patience, and is never called refused", async (t) => {
+  const fault = { code: "unavailable", cause: "port_may_have_paid", details: ["cash/core"] };
+  const waiting = { status: Status.TOO_OLD, attempt: 4, standing: { status: Status.UNKNOWN, fault } };
+  await assert.rejects(
+    flyAgainst(() => [waiting], t.signal),
+    { kind: "unknown", code: "too_old", message: /cash\/core may have carried out/ },
+  );
+
+  const draft = Draft.prepare(foundingTrust(), { method: "cash/bank.transfer", signers: ["alice"] });
+  const about = { intent: Buffer.from(draft.intent, "hex"), expiresMs: BigInt(draft.expires.getTime()) };
+  const attempts: number[] = [];
+  const deliver: Courier["deliver"] = ({ signed, settle }) => {
+    const first = attempts.push(fromBinary(SignedCallSchema, signed.value).attempt) === 1;
+    const value = create(OutcomeSchema, { ...(first ? waiting : { status: Status.COMMITTED, attempt: 5 }), ...about });
+    return Promise.resolve(settle({ leaf: { case: "outcome", value } } as Statement) ?? assert.fail());
+  };
+  const signers = [seededSigner("alice")];
+  const outcome = await fly({
+    courier: { deliver } as Courier,
+    draft,
+    signers,
+    until: "saved",
+    retryUntil: Infinity,
+    signal: t.signal,
+  });
+  assert.deepEqual([outcome.status, attempts], ["committed", [1, 5]]);
+});
+
 const commit = { status: Status.COMMITTED, attempt: 1 };
 
 test("a commit whose id has been forgotten since has been applied", async (t) => {

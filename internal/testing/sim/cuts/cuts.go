@@ -42,6 +42,9 @@ type world struct {
 	// abandoned is the root whose trees the others settle.
 	abandoned *node
 
+	// config is how the consortium was founded.
+	config testbed.Config
+
 	tick  int
 	nodes []*node
 	deals []*deal
@@ -74,6 +77,8 @@ type node struct {
 	rivals []*wire.Certificate
 	// lossy says that a cut has lost some of its blocks, or those that its old validators went on to make.
 	lossy bool
+	// firstCutMs is when it was first cut, or 0.
+	firstCutMs int64
 	// latecomer says that it is no founder.
 	latecomer bool
 	// expels says that its operators have expelled a peer in order to open.
@@ -97,6 +102,8 @@ type replica struct {
 	history []block
 	// branch tells this line from any other of the ledger's. Each cut begins one.
 	branch int
+	// acceptedBefore is what accepted returned before its latest block, in a world with timers.
+	acceptedBefore map[string]uint32
 }
 
 type block struct {
@@ -136,6 +143,9 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 		w.strand(faults)
 	}
 	w.addHazards(faults)
+	if w.Founding { // An export from the middle of a recovery needs work by hand.
+		clear(faults)
+	}
 	for ; w.stormy(); w.tick++ {
 		if fault := faults[w.tick]; fault != nil {
 			fault()
@@ -148,6 +158,9 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 	for _, n := range w.nodes {
 		n.zombie = nil
 	}
+	if w.Founding {
+		w.foundAgain()
+	}
 	if err = w.finish(); err == nil {
 		for range w.nodes {
 			w.addDeal()
@@ -156,6 +169,9 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 	}
 	if err = cmp.Or(w.breach, w.judgeCommits(), err); err != nil {
 		return nil, err
+	}
+	if w.Founding {
+		return nil, w.judgeFounding()
 	}
 	return nil, w.judge()
 }
@@ -180,6 +196,7 @@ func (w *world) found() {
 			config.Ledgers[i].Limits.IdRetentionMs = retentionMs
 		}
 	}
+	w.config = config
 	honest := len(config.Ledgers)
 	if w.Faulty {
 		config.Ledgers = append(config.Ledgers, testbed.LedgerConfig{Name: rogue})
@@ -280,6 +297,9 @@ func (w *world) execute(n *node, r *replica, payload *wire.Payload) {
 	if w.chance(10) {
 		twin = must(r.Twin())
 		must(0, r.CheckRestored())
+	}
+	if w.Timers {
+		r.acceptedBefore = r.accepted()
 	}
 	result := must(r.Execute(payload))
 	if twin != nil {
@@ -391,7 +411,7 @@ func (w *world) cut(n *node, lost int) {
 	if n.View().Unsealed != nil { // Peers may be about to see the handover, so operators would find it.
 		w.execute(n, n.replica, &wire.Payload{})
 	}
-	n.zombie = nil
+	n.zombie, n.firstCutMs = nil, cmp.Or(n.firstCutMs, w.nowMs())
 	if w.stormy() && n.View().Rotation == nil && w.chance(30) {
 		n.zombie = &replica{Ledger: must(n.Twin()), branch: n.branch}
 		w.tally["old sets that ran on"]++

@@ -64,6 +64,18 @@ func TestAnOutsideSystemsBooksMatchAfterCutsAndRepairs(t *testing.T) {
 		"orders that are BOOKING_BOOKED", "orders that are BOOKING_SPLIT")
 }
 
+func TestNoCallThatAPortHasPaidIsDeniedOrPaidAgain(t *testing.T) {
+	t.Parallel()
+	search(t, max(*seeds/5, 1), Hazards{Ports: true, Lapses: true}, "confirms that a cut had lost")
+	search(t, max(*seeds/5, 1), Hazards{Ports: true, Lapses: true, Timers: true}, "confirms that a cut had lost")
+}
+
+func TestNothingRunsOrIsPaidTwiceAfterANewFounding(t *testing.T) {
+	t.Parallel()
+	search(t, max(*seeds/5, 1), Hazards{Founding: true, Ports: true, Lapses: true, Timers: true},
+		"confirms that a cut had lost", "claims that operators have taken")
+}
+
 func TestNoCutBringsARevokedDelegateBack(t *testing.T) {
 	t.Parallel()
 	search(t, max(*seeds/5, 1), Hazards{Delegates: true, Rivals: true},

@@ -9,6 +9,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -122,10 +123,12 @@ func (w *world) hear(r *replica, result *ledger.Result) {
 		if o == nil {
 			continue
 		}
+		w.judgeDenial(r, o)
 		if id := w.dealOf(o.Id); id != "" && o.Status == wire.Status_STATUS_COMMITTED && o.StartedMs != 0 {
 			w.deal(id).certified = true
 		}
-		if !ofTimer && o.Status != wire.Status_STATUS_REFUSED && o.Status != wire.Status_STATUS_TOO_OLD {
+		mayYetRun := o.Status == wire.Status_STATUS_TOO_OLD && (!w.Founding || !request.Over(o))
+		if !ofTimer && o.Status != wire.Status_STATUS_REFUSED && !mayYetRun {
 			w.deal(o.Id).answered = true
 		}
 		if !ofTimer && w.isBarredForGood(o) {
@@ -134,6 +137,12 @@ func (w *world) hear(r *replica, result *ledger.Result) {
 		}
 		w.judgeReplay(o)
 	}
+}
+
+// hasLapsed reports whether a run of a deal that began at some time is to be rejected before it calls anyone.
+func (w *world) hasLapsed(deal int, startedMs int64) bool {
+	cutMs := w.deals[deal].parts[0].at.firstCutMs
+	return w.Lapses && deal%3 == 0 && cutMs != 0 && startedMs > cutMs
 }
 
 type program struct{ *world }
@@ -156,13 +165,16 @@ func (p program) Run(host contract.Host, args []byte) []byte {
 	if timed && !p.deals[deal].runTimer(host, args) {
 		return []byte("{}")
 	}
+	if firing, _ := host.(contract.Scheduler).Firing(); place == 0 && firing.Rejection == "" && p.hasLapsed(deal, host.TimeMs()) {
+		host.Reject(contract.NotFound, "its offer has gone")
+	}
 	if own.hot {
 		host.Put("hot", args)
 	}
 	host.Open("runs/" + own.name)
 	host.Add("runs/"+own.name, 1)
 	if p.Ports && (deal+place)%2 == 0 {
-		host.(contract.Asker).Ask([]byte(own.name))
+		host.(contract.Asker).Ask(fmt.Appendf(nil, "%s %s %s", own.name, host.Signers()[0], host.ID()))
 	}
 	var t trace
 	hear := func(child int) { t.Heard = append(t.Heard, must(strconv.Unquote(string(host.Wait(child))))) }

@@ -30,6 +30,11 @@ type Hazards struct {
 	Timers bool
 	// Ports gives each ledger an outside system.
 	Ports bool
+	// Lapses has some deals rejected by their roots from the first cut on, whatever their lost runs have done. A timer's
+	// fallback then runs.
+	Lapses bool
+	// Founding has the storm end in a new founding, in place of any cuts. Each ledger's export lacks some of its last blocks.
+	Founding bool
 	// Delegates has a delegate sign every deal, and a thief keep the keys of those that are revoked.
 	Delegates bool
 }
@@ -94,6 +99,18 @@ func (w *world) remedy(n *node) *wire.Proposal {
 		if period.Unreconciled && (!period.Unheard || w.node(period.Peer) == nil) {
 			w.tally["reconciled periods"]++
 			return &wire.Proposal{Change: &wire.Proposal_Reconciled{Reconciled: period.Peer}}
+		}
+	}
+	for _, status := range n.View().Ports {
+		if name := status.Port.Name; name != contractName && status.UnheardMs > 0 && !state.GetClosed() { // It has no connector.
+			w.tally["ports that were set aside"]++
+			return &wire.Proposal{Change: &wire.Proposal_PortRepair{PortRepair: &wire.PortRepair{Port: name, AllNamed: true}}}
+		}
+	}
+	for _, peer := range n.Inspect().Peers {
+		if !w.stormy() && !state.GetClosed() && peer.Claims > 0 && !peer.Untold && !peer.Expelled && w.chance(3) {
+			w.tally["claims that operators have taken"]++
+			return &wire.Proposal{Change: &wire.Proposal_Reconciled{Reconciled: peer.Ledger}}
 		}
 	}
 	if n.Format == oldFormat && !w.stale && (w.IntN(150) == 0 || w.tick > w.stormTicks+60) {

@@ -22,15 +22,18 @@ type outsideSystem struct {
 	outside.Connector
 	// parts has the name of the part that asked for each hold.
 	parts map[port.ID]string
+	// calls has the submitter and the id of that part's tree.
+	calls map[port.ID][2]string
 	// named has the orders of every commit that a client has heard of.
 	named map[port.ID]bool
 }
 
 func (w *world) openPort(n *node) {
-	o := &outsideSystem{parts: map[port.ID]string{}, named: map[port.ID]bool{}}
+	o := &outsideSystem{parts: map[port.ID]string{}, calls: map[port.ID][2]string{}, named: map[port.ID]bool{}}
 	o.Connector = outside.Connector{Rand: w.Rand, Ledger: n.name, Name: contractName, Counts: w.tally}
 	o.Hold = func(order port.Order) port.Answer {
-		o.parts[order.ID] = string(order.Terms)
+		words := strings.Fields(string(order.Terms))
+		o.parts[order.ID], o.calls[order.ID] = words[0], [2]string(words[1:])
 		return port.Answer{State: port.Held}
 	}
 	opening := &wire.Proposal{Change: &wire.Proposal_Port{Port: &wire.Port{Name: contractName, Witnesses: outside.Witnesses}}}
@@ -85,7 +88,7 @@ func (w *world) bookings(n *node, ids []port.ID) []wire.Booking {
 }
 
 // audit cancels orphaned holds, and has the ledger order what the outside system has done already. The operators name the
-// deals of those confirms, except in a world with timers, where a part's name does not give its deal's id.
+// deals of those confirms.
 func (w *world) audit(n *node) *wire.PortRepair {
 	repair, split := &wire.PortRepair{Port: contractName, AllNamed: true}, map[port.ID]bool{}
 	for _, open := range w.askPort(n, &wire.PortQuery{Action: &wire.PortQuery_OpenAfter{}}).Open {
@@ -98,10 +101,9 @@ func (w *world) audit(n *node) *wire.PortRepair {
 		case state == port.Confirmed && booking != wire.Booking_BOOKING_BOOKED:
 			w.tally["confirms that a cut had lost"]++
 			order.Verb = uint32(port.Confirm)
-			if id, _, _ := strings.Cut(n.outside.parts[ids[i]], "-"); !w.Timers {
-				root := w.deal(id).parts[0].at.name
-				repair.Paid = append(repair.Paid, &wire.NamedOrder{Root: root, Signers: []string{submitter}, Call: id})
-			}
+			deal, _, _ := strings.Cut(n.outside.parts[ids[i]], "-")
+			call := n.outside.calls[ids[i]]
+			repair.Paid = append(repair.Paid, &wire.NamedOrder{Root: w.deal(deal).parts[0].at.name, Signers: call[:1], Call: call[1]})
 		case state == port.Held:
 			w.tally["orphaned holds"]++
 		case !split[ids[i]]:
@@ -135,6 +137,21 @@ func (w *world) hearOfPorts(n *node, r *replica, result *ledger.Result) {
 	}
 }
 
+// judgeDenial demands that no root rejects or refuses a call that some outside system has paid. Old validators that run on
+// know no better.
+func (w *world) judgeDenial(r *replica, o *wire.Outcome) {
+	if !w.Ports || o.Status != wire.Status_STATUS_REJECTED && o.Status != wire.Status_STATUS_REFUSED || w.node(r.Name).replica != r {
+		return
+	}
+	for _, n := range w.nodes {
+		for id, call := range n.outside.calls {
+			if call == [2]string{o.Signers[0], o.Id} && n.outside.Found[id].State == port.Confirmed && w.breach == nil {
+				w.breach = fmt.Errorf("the outside system of %s has paid a call that %s denies: %v", n.name, r.Name, o)
+			}
+		}
+	}
+}
+
 func (n *node) unfinishedPort() error {
 	if n.outside == nil {
 		return nil
@@ -145,10 +162,9 @@ func (n *node) unfinishedPort() error {
 	return n.outside.Check(n.View().Ports[0])
 }
 
-// judgePort demands that a client is told that an order is booked just if it is, and that no part is paid twice. A ledger that
-// has lost nothing has also booked just the parts that it has committed.
+// judgePort demands that a client is told that an order is booked just if it is.
 func (w *world) judgePort(n *node) error {
-	o, confirms := n.outside, map[string]int{}
+	o := n.outside
 	ids := slices.SortedFunc(maps.Keys(o.named), port.ID.Compare)
 	for i, booking := range w.bookings(n, ids) {
 		w.tally["orders that are "+booking.String()]++
@@ -156,6 +172,13 @@ func (w *world) judgePort(n *node) error {
 			return fmt.Errorf("%s says %v of the order %s, which is %s", n.name, booking, ids[i], state)
 		}
 	}
+	return w.judgePayments(n)
+}
+
+// judgePayments demands that no part is paid twice. A ledger that has lost nothing has also booked just the parts that it has
+// committed.
+func (w *world) judgePayments(n *node) error {
+	o, confirms := n.outside, map[string]int{}
 	for id, part := range o.parts {
 		if o.Found[id].State == port.Confirmed {
 			confirms[part]++
@@ -163,7 +186,7 @@ func (w *world) judgePort(n *node) error {
 	}
 	state := n.State()
 	for _, part := range o.parts {
-		if confirms[part] > 1 && !w.Timers {
+		if confirms[part] > 1 {
 			return fmt.Errorf("the outside system of %s has paid the part %s %d times", n.name, part, confirms[part])
 		}
 		if runs := state[contractName+"/runs/"+part]; !n.lossy && runs != fmt.Sprintf("%.d", confirms[part]) {

@@ -37,6 +37,8 @@ type timer struct {
 	branch int
 	// removedOn is the branch of the removal. On an earlier one the timer may still fire.
 	removedOn int
+	// peersCuts counts the cuts of its deal's other ledgers that its root had accepted when it was last set or released.
+	peersCuts uint32
 	// dealID is that of the firing which is the deal, once the timer has been set.
 	dealID string
 }
@@ -90,10 +92,26 @@ func (w *world) release(n *node, held *wire.HeldTimers) *wire.Proposal {
 	w.tally["releases of timers"]++
 	for _, d := range w.deals {
 		if d.parts[0].at == n && d.timer != nil {
-			d.timer.removed, d.timer.branch = false, n.branch
+			d.timer.removed, d.timer.branch, d.timer.peersCuts = false, n.branch, d.peersCuts(n.accepted())
 		}
 	}
 	return &wire.Proposal{Change: &wire.Proposal_HeldTimers{HeldTimers: &wire.HeldTimers{Height: held.Height}}}
+}
+
+// accepted has the number of each peer's latest cut.
+func (r *replica) accepted() map[string]uint32 {
+	cuts := map[string]uint32{}
+	for _, peer := range r.Inspect().Peers {
+		cuts[peer.Ledger] = peer.Cuts
+	}
+	return cuts
+}
+
+func (d *deal) peersCuts(accepted map[string]uint32) (sum uint32) {
+	for _, p := range d.parts {
+		sum += accepted[p.at.name]
+	}
+	return sum
 }
 
 // runTimer begins a root's method, and reports whether that is to go on with the deal.
@@ -122,6 +140,9 @@ func (w *world) hearOfTimer(r *replica, leaf *wire.Leaf) bool {
 	if e := leaf.GetEvent(); e.GetName() == request.ScheduledEvent {
 		t := w.deal(e.Id).timer
 		t.setAt, t.removed, t.branch = w.tick, false, max(t.branch, r.branch)
+		if r == w.node(r.Name).replica {
+			t.peersCuts = w.deal(e.Id).peersCuts(r.accepted())
+		}
 		var set struct{ ID string }
 		must(0, json.Unmarshal(e.Data, &set))
 		w.firings[set.ID], w.firings[set.ID+"-rejected"] = e.Id, e.Id
@@ -143,6 +164,10 @@ func (w *world) hearOfTimer(r *replica, leaf *wire.Leaf) bool {
 	w.tally["firings "+o.Status.String()]++
 	if t.removed && r.branch >= t.removedOn && o.Status == wire.Status_STATUS_COMMITTED {
 		panic(fmt.Sprintf("timer %s has come back, and has fired unasked", o.Firing.Name))
+	}
+	if r == w.node(r.Name).replica && o.Status == wire.Status_STATUS_COMMITTED && o.StartedMs != 0 &&
+		w.deal(o.Firing.Name).peersCuts(r.acceptedBefore) > t.peersCuts {
+		panic(fmt.Sprintf("timer %s has fired unasked after a peer's cut", o.Firing.Name))
 	}
 	if o.Status == wire.Status_STATUS_TOO_OLD { // It stands for a refusal, and has no times.
 		return true

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/port.proto.
  */
 export const file_calltree_v1_port: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9wb3J0LnByb3RvEgtjYWxsdHJlZS52MSKyAQoEUG9ydBIMCgRuYW1lGAEgASgJEhEKCXdpdG5lc3NlcxgCIAMoCRIPCgdjYWxsZXJzGAMgAygJEg0KBXBsYWNlGAQgASgMEhsKE2NoZWNrc19jZXJ0aWZpY2F0ZXMYBSABKAgSEwoLcGF0aWVuY2VfbXMYBiABKA0SEwoLb3Blbl9vcmRlcnMYByABKA0SDgoGY2xvc2VkGAggASgIEhIKCmRyeV9yZXN1bHQYCSABKAwimwIKClBvcnRSZXBhaXISDAoEcG9ydBgBIAEoCRImCgZvcmRlcnMYAiADKAsyFi5jYWxsdHJlZS52MS5Qb3J0T3JkZXISEQoJd3JpdGVfb2ZmGAMgAygMEg4KBnJlc3VtZRgEIAEoCBIkCgRsb3N0GAUgASgLMhYuY2FsbHRyZWUudjEuUG9ydFRhbGx5EioKCWZvcmdvdHRlbhgGIAMoCzIXLmNhbGx0cmVlLnYxLk5hbWVkT3JkZXISJgoFZGVhbHMYByADKAsyFy5jYWxsdHJlZS52MS5OYW1lZE9yZGVyEiYKBHBhaWQY3gIgAygLMhcuY2FsbHRyZWUudjEuTmFtZWRPcmRlchISCglhbGxfbmFtZWQY3wIgASgIImYKCk5hbWVkT3JkZXISCgoCaWQYASABKAwSDAoEcm9vdBgCIAEoCRIPCgdzaWduZXJzGAMgAygJEgwKBGNhbGwYBCABKAkSDwoHcGFydGllcxgFIAMoCRIOCgV0ZXJtcxjeAiABKAwiNAoJUG9ydE9yZGVyEgwKBHZlcmIYASABKA0SCgoCaWQYAiABKAwSDQoFdGVybXMYAyABKAwiJwoJUG9ydFRhbGx5Eg0KBWNvdW50GAEgASgEEgsKA3N1bRgCIAEoBiKiAQoJUG9ydFF1ZXJ5EgwKBHBvcnQYASABKAkSKQoGcmVwb3J0GAIgASgLMhcuY2FsbHRyZWUudjEuUG9ydFJlcG9ydEgAEhQKCm9wZW5fYWZ0ZXIYAyABKAxIABItCghib29raW5ncxgEIAEoCzIZLmNhbGx0cmVlLnYxLkJvb2tpbmdRdWVyeUgAEg0KBWJyaWVmGAUgASgIQggKBmFjdGlvbiKJAQoKUG9ydFJlcG9ydBIoCgdhbnN3ZXJzGAEgAygLMhcuY2FsbHRyZWUudjEuUG9ydEFuc3dlchINCgVhZnRlchgCIAEoBBINCgVsaW1pdBgDIAEoDRIlCgVhdWRpdBgEIAEoCzIWLmNhbGx0cmVlLnYxLlBvcnRBdWRpdBIMCgNjdXQY2AEgASgMImMKClBvcnRBbnN3ZXISCgoCaWQYASABKAwSDAoEdmVyYhgCIAEoDRINCgVzdGF0ZRgDIAEoDRIOCgZyZXN1bHQYBCABKAwSDAoEY29kZRgFIAEoCRIOCgZyZWFzb24YBiABKAkiWAoJUG9ydEF1ZGl0Eg4KBnJldmlldxgBIAEoBBISCgpyZWNvbmNpbGVzGAIgASgIEhAKCGxlZnRfb3V0GAMgAygJEhUKDGRvdWJ0ZWRfZnJvbRjhASABKAwiGwoMQm9va2luZ1F1ZXJ5EgsKA2lkcxgBIAMoDCKiAQoJUG9ydFJlcGx5EicKBnN0YXR1cxgBIAEoCzIXLmNhbGx0cmVlLnYxLlBvcnRTdGF0dXMSDAoEbmV4dBgCIAEoBBIMCgRtb3JlGAMgASgIEiQKBG9wZW4YBCADKAsyFi5jYWxsdHJlZS52MS5PcGVuT3JkZXISKgoIYm9va2luZ3MYBSADKA4yFC5jYWxsdHJlZS52MS5Cb29raW5nQgIQACLaAgoKUG9ydFN0YXR1cxIfCgRwb3J0GAEgASgLMhEuY2FsbHRyZWUudjEuUG9ydBINCgVkcmF3bhgCIAMoDBImCgZib29rZWQYAyABKAsyFi5jYWxsdHJlZS52MS5Qb3J0VGFsbHkSIwoEc3RvcBgEIAEoDjIVLmNhbGx0cmVlLnYxLlBvcnRTdG9wEg4KBnJldmlldxgFIAEoBBIOCgZzaWxlbnQYBiABKAgSDQoFdHJpZXMYByABKA0SDAoEaGVsZBgIIAEoDRIPCgdlbmRpbmdzGAkgASgNEg4KBnNwbGl0cxgKIAEoDRIYChBvbGRlc3RfZW5kaW5nX21zGAsgASgDEg4KBndpbmRvdxgMIAEoDRIQCghoZWFyZF9tcxgNIAMoAxIQCgdyZXZva2VkGLkBIAMoCRIOCgVhZ2FpbhjhASABKAwSEwoKdW5uYW1lZF9tcxjeAiABKAMinwEKCU9wZW5PcmRlchIlCgVvcmRlchgBIAEoCzIWLmNhbGx0cmVlLnYxLlBvcnRPcmRlchINCgVmb3VuZBgCIAEoDRINCgVzcGxpdBgIIAEoCBIMCgRyb290GAMgASgJEg4KBnNlcmlhbBgEIAEoBhIPCgdzaWduZXJzGAUgAygJEgwKBGNhbGwYBiABKAkSEAoIc2luY2VfbXMYByABKAMqcwoHQm9va2luZxIXChNCT09LSU5HX1VOU1BFQ0lGSUVEEAASEwoPQk9PS0lOR19QRU5ESU5HEAESEgoOQk9PS0lOR19CT09LRUQQAhIRCg1CT09LSU5HX1NQTElUEAMSEwoPQk9PS0lOR19ET1VCVEVEEAQqVAoIUG9ydFN0b3ASGQoVUE9SVF9TVE9QX1VOU1BFQ0lGSUVEEAASEQoNUE9SVF9TVE9QX0NVVBABEhoKFlBPUlRfU1RPUF9CT09LU19ESUZGRVIQAkIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
+  fileDesc("ChZjYWxsdHJlZS92MS9wb3J0LnByb3RvEgtjYWxsdHJlZS52MSKyAQoEUG9ydBIMCgRuYW1lGAEgASgJEhEKCXdpdG5lc3NlcxgCIAMoCRIPCgdjYWxsZXJzGAMgAygJEg0KBXBsYWNlGAQgASgMEhsKE2NoZWNrc19jZXJ0aWZpY2F0ZXMYBSABKAgSEwoLcGF0aWVuY2VfbXMYBiABKA0SEwoLb3Blbl9vcmRlcnMYByABKA0SDgoGY2xvc2VkGAggASgIEhIKCmRyeV9yZXN1bHQYCSABKAwimwIKClBvcnRSZXBhaXISDAoEcG9ydBgBIAEoCRImCgZvcmRlcnMYAiADKAsyFi5jYWxsdHJlZS52MS5Qb3J0T3JkZXISEQoJd3JpdGVfb2ZmGAMgAygMEg4KBnJlc3VtZRgEIAEoCBIkCgRsb3N0GAUgASgLMhYuY2FsbHRyZWUudjEuUG9ydFRhbGx5EioKCWZvcmdvdHRlbhgGIAMoCzIXLmNhbGx0cmVlLnYxLk5hbWVkT3JkZXISJgoFZGVhbHMYByADKAsyFy5jYWxsdHJlZS52MS5OYW1lZE9yZGVyEiYKBHBhaWQY3gIgAygLMhcuY2FsbHRyZWUudjEuTmFtZWRPcmRlchISCglhbGxfbmFtZWQY3wIgASgIImYKCk5hbWVkT3JkZXISCgoCaWQYASABKAwSDAoEcm9vdBgCIAEoCRIPCgdzaWduZXJzGAMgAygJEgwKBGNhbGwYBCABKAkSDwoHcGFydGllcxgFIAMoCRIOCgV0ZXJtcxjeAiABKAwiNAoJUG9ydE9yZGVyEgwKBHZlcmIYASABKA0SCgoCaWQYAiABKAwSDQoFdGVybXMYAyABKAwiJwoJUG9ydFRhbGx5Eg0KBWNvdW50GAEgASgEEgsKA3N1bRgCIAEoBiKiAQoJUG9ydFF1ZXJ5EgwKBHBvcnQYASABKAkSKQoGcmVwb3J0GAIgASgLMhcuY2FsbHRyZWUudjEuUG9ydFJlcG9ydEgAEhQKCm9wZW5fYWZ0ZXIYAyABKAxIABItCghib29raW5ncxgEIAEoCzIZLmNhbGx0cmVlLnYxLkJvb2tpbmdRdWVyeUgAEg0KBWJyaWVmGAUgASgIQggKBmFjdGlvbiKJAQoKUG9ydFJlcG9ydBIoCgdhbnN3ZXJzGAEgAygLMhcuY2FsbHRyZWUudjEuUG9ydEFuc3dlchINCgVhZnRlchgCIAEoBBINCgVsaW1pdBgDIAEoDRIlCgVhdWRpdBgEIAEoCzIWLmNhbGx0cmVlLnYxLlBvcnRBdWRpdBIMCgNjdXQY2AEgASgMImMKClBvcnRBbnN3ZXISCgoCaWQYASABKAwSDAoEdmVyYhgCIAEoDRINCgVzdGF0ZRgDIAEoDRIOCgZyZXN1bHQYBCABKAwSDAoEY29kZRgFIAEoCRIOCgZyZWFzb24YBiABKAkihAEKCVBvcnRBdWRpdBIOCgZyZXZpZXcYASABKAQSEgoKcmVjb25jaWxlcxgCIAEoCBIQCghsZWZ0X291dBgDIAMoCRIVCgxkb3VidGVkX2Zyb20Y4QEgASgMEioKB2FjY291bnQYrgMgASgLMhguY2FsbHRyZWUudjEuUG9ydEFjY291bnQiNQoLUG9ydEFjY291bnQSJgoFZGVhbHMYASADKAsyFy5jYWxsdHJlZS52MS5OYW1lZE9yZGVyIhsKDEJvb2tpbmdRdWVyeRILCgNpZHMYASADKAwiogEKCVBvcnRSZXBseRInCgZzdGF0dXMYASABKAsyFy5jYWxsdHJlZS52MS5Qb3J0U3RhdHVzEgwKBG5leHQYAiABKAQSDAoEbW9yZRgDIAEoCBIkCgRvcGVuGAQgAygLMhYuY2FsbHRyZWUudjEuT3Blbk9yZGVyEioKCGJvb2tpbmdzGAUgAygOMhQuY2FsbHRyZWUudjEuQm9va2luZ0ICEAAigwMKClBvcnRTdGF0dXMSHwoEcG9ydBgBIAEoCzIRLmNhbGx0cmVlLnYxLlBvcnQSDQoFZHJhd24YAiADKAwSJgoGYm9va2VkGAMgASgLMhYuY2FsbHRyZWUudjEuUG9ydFRhbGx5EiMKBHN0b3AYBCABKA4yFS5jYWxsdHJlZS52MS5Qb3J0U3RvcBIOCgZyZXZpZXcYBSABKAQSDgoGc2lsZW50GAYgASgIEg0KBXRyaWVzGAcgASgNEgwKBGhlbGQYCCABKA0SDwoHZW5kaW5ncxgJIAEoDRIOCgZzcGxpdHMYCiABKA0SGAoQb2xkZXN0X2VuZGluZ19tcxgLIAEoAxIOCgZ3aW5kb3cYDCABKA0SEAoIaGVhcmRfbXMYDSADKAMSEAoHcmV2b2tlZBi5ASADKAkSDgoFYWdhaW4Y4QEgASgMEhMKCnVubmFtZWRfbXMY3gIgASgDEhMKCnVuaGVhcmRfbXMYrgMgASgDEhIKCXN1c3BlY3RlZBivAyABKA0inwEKCU9wZW5PcmRlchIlCgVvcmRlchgBIAEoCzIWLmNhbGx0cmVlLnYxLlBvcnRPcmRlchINCgVmb3VuZBgCIAEoDRINCgVzcGxpdBgIIAEoCBIMCgRyb290GAMgASgJEg4KBnNlcmlhbBgEIAEoBhIPCgdzaWduZXJzGAUgAygJEgwKBGNhbGwYBiABKAkSEAoIc2luY2VfbXMYByABKAMqcwoHQm9va2luZxIXChNCT09LSU5HX1VOU1BFQ0lGSUVEEAASEwoPQk9PS0lOR19QRU5ESU5HEAESEgoOQk9PS0lOR19CT09LRUQQAhIRCg1CT09LSU5HX1NQTElUEAMSEwoPQk9PS0lOR19ET1VCVEVEEAQqVAoIUG9ydFN0b3ASGQoVUE9SVF9TVE9QX1VOU1BFQ0lGSUVEEAASEQoNUE9SVF9TVE9QX0NVVBABEhoKFlBPUlRfU1RPUF9CT09LU19ESUZGRVIQAkIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
 
 /**
  * Port is what governance decides about a port. A proposal opens one, or replaces all of this.
@@ -449,6 +449,13 @@ export type PortAudit = Message<"calltree.v1.PortAudit"> & {
    * @generated from field: bytes doubted_from = 225;
    */
   doubtedFrom: Uint8Array;
+
+  /**
+   * From format 8, in an audit that does not reconcile, if the port is unheard and the witness can name all such deals.
+   *
+   * @generated from field: calltree.v1.PortAccount account = 430;
+   */
+  account?: PortAccount | undefined;
 };
 
 /**
@@ -457,6 +464,27 @@ export type PortAudit = Message<"calltree.v1.PortAudit"> & {
  */
 export const PortAuditSchema: GenMessage<PortAudit> = /*@__PURE__*/
   messageDesc(file_calltree_v1_port, 8);
+
+/**
+ * PortAccount is a witness's word that the outside system holds or has paid nothing that the ledger has lost, except for these.
+ *
+ * @generated from message calltree.v1.PortAccount
+ */
+export type PortAccount = Message<"calltree.v1.PortAccount"> & {
+  /**
+   * Each has a root, a submitter and a call, and nothing else. They are in the order of those.
+   *
+   * @generated from field: repeated calltree.v1.NamedOrder deals = 1;
+   */
+  deals: NamedOrder[];
+};
+
+/**
+ * Describes the message calltree.v1.PortAccount.
+ * Use `create(PortAccountSchema)` to create a new message.
+ */
+export const PortAccountSchema: GenMessage<PortAccount> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_port, 9);
 
 /**
  * BookingQuery asks after the orders that some commits name in their traces.
@@ -475,7 +503,7 @@ export type BookingQuery = Message<"calltree.v1.BookingQuery"> & {
  * Use `create(BookingQuerySchema)` to create a new message.
  */
 export const BookingQuerySchema: GenMessage<BookingQuery> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_port, 9);
+  messageDesc(file_calltree_v1_port, 10);
 
 /**
  * @generated from message calltree.v1.PortReply
@@ -518,7 +546,7 @@ export type PortReply = Message<"calltree.v1.PortReply"> & {
  * Use `create(PortReplySchema)` to create a new message.
  */
 export const PortReplySchema: GenMessage<PortReply> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_port, 10);
+  messageDesc(file_calltree_v1_port, 11);
 
 /**
  * PortStatus is a port as a block has left it.
@@ -624,12 +652,26 @@ export type PortStatus = Message<"calltree.v1.PortStatus"> & {
   again: Uint8Array;
 
   /**
-   * If it is not zero, the outside system has carried out lost deals that nobody has named. The port takes no deal that may be one
-   * of them. This is the time by which they had all been made.
+   * From format 8, as are the next two. If it is not zero, the outside system has carried out lost deals that nobody has named.
+   * No call that may be one of them is decided. This is the time by which they had all been made.
    *
    * @generated from field: int64 unnamed_ms = 350;
    */
   unnamedMs: bigint;
+
+  /**
+   * The same, from a cut until the witnesses have said what the outside system has paid.
+   *
+   * @generated from field: int64 unheard_ms = 430;
+   */
+  unheardMs: bigint;
+
+  /**
+   * How many deals they have named, which wait for a repair.
+   *
+   * @generated from field: uint32 suspected = 431;
+   */
+  suspected: number;
 };
 
 /**
@@ -637,7 +679,7 @@ export type PortStatus = Message<"calltree.v1.PortStatus"> & {
  * Use `create(PortStatusSchema)` to create a new message.
  */
 export const PortStatusSchema: GenMessage<PortStatus> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_port, 11);
+  messageDesc(file_calltree_v1_port, 12);
 
 /**
  * OpenOrder is an id that the ledger has not finished with.
@@ -699,7 +741,7 @@ export type OpenOrder = Message<"calltree.v1.OpenOrder"> & {
  * Use `create(OpenOrderSchema)` to create a new message.
  */
 export const OpenOrderSchema: GenMessage<OpenOrder> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_port, 12);
+  messageDesc(file_calltree_v1_port, 13);
 
 /**
  * @generated from enum calltree.v1.Booking

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/timer.proto.
  */
 export const file_calltree_v1_timer: GenFile = /*@__PURE__*/
-  fileDesc("ChdjYWxsdHJlZS92MS90aW1lci5wcm90bxILY2FsbHRyZWUudjEiXwoGRmlyaW5nEgwKBG5hbWUYASABKAkSDgoGZHVlX21zGAIgASgDEg8KB3BhcnRpZXMYAyADKAkSEQoJcmVqZWN0aW9uGAQgASgJEhMKC3JlamVjdGVkX2J5GAUgASgJIi4KCkhlbGRUaW1lcnMSDgoGaGVpZ2h0GAEgASgEEhAKCHByZWZpeGVzGAIgAygJQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z");
+  fileDesc("ChdjYWxsdHJlZS92MS90aW1lci5wcm90bxILY2FsbHRyZWUudjEiXwoGRmlyaW5nEgwKBG5hbWUYASABKAkSDgoGZHVlX21zGAIgASgDEg8KB3BhcnRpZXMYAyADKAkSEQoJcmVqZWN0aW9uGAQgASgJEhMKC3JlamVjdGVkX2J5GAUgASgJIj4KCkhlbGRUaW1lcnMSDgoGaGVpZ2h0GAEgASgEEhAKCHByZWZpeGVzGAIgAygJEg4KBXBlZXJzGK4DIAMoCUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
 
 /**
  * Firing marks a tree that a timer has started. Its only signer is @LEDGER:CONTRACT, which is no member.
@@ -78,6 +78,13 @@ export type HeldTimers = Message<"calltree.v1.HeldTimers"> & {
    * @generated from field: repeated string prefixes = 2;
    */
   prefixes: string[];
+
+  /**
+   * From format 8: these peers have had cuts. Such a timer is held too if its firing reaches one, whatever its name.
+   *
+   * @generated from field: repeated string peers = 430;
+   */
+  peers: string[];
 };
 
 /**
