@@ -1,5 +1,5 @@
 #!/bin/bash
-# Makes the .tar.zst files beside this script, with the calltree binary of a release. It needs curl, jq and zstd.
+# Makes the .tar.zst files beside this script, with the calltree binary of a release. It needs curl, jq, python3 and zstd.
 #
 #   make.sh BINARY_OF_84d74fa [simplex|comet|handover|deals]...
 #   make.sh BINARY_OF_93253d6 [simplex-2|comet-2|handover-2]...
@@ -7,6 +7,7 @@
 #   make.sh BINARY_OF_397c831 [simplex-4|comet-4|handover-4]...
 #   make.sh BINARY_OF_e06120f6 [simplex-5|comet-5|handover-5|closed-simplex-5]...
 #   make.sh BINARY_OF_b4049aa6 [simplex-6|comet-6|handover-6|closed-simplex-6|reopened-comet-6]...
+#   make.sh BINARY_OF_356aa418 [simplex-7|comet-7|handover-7|closed-simplex-7|reopened-comet-7]...
 #
 # Each but deals is a devnet's folder, killed at a bad moment, with what its members and operators had made in papers/.
 # The keys are throwaway ones.
@@ -92,27 +93,75 @@ handover() {
   pack "$1"
 }
 
+# enact KIND LEDGER ARGUMENTS...
+enact() {
+  "$old" propose "$@" --as auditor --out "$1.proposal"
+  "$old" devnet approve "$1.proposal"
+  "$old" enact "$1.proposal"
+}
+
+# Ledger a gets what format 7 brought: a port that has booked a sale, a timer that has fired, one that waits, and two delegates.
+furnish() {
+  "$old" devnet deploy a "$here/shop.star"
+  place=$("$old" port deploy a/core --http http://127.0.0.1:8700 | grep -m 1 -oE '^[0-9a-fx]{16,}')
+  enact port a core --place "$place" --witnesses bob --callers a/shop
+  timeout 100 python3 "$here/../../../tools/faults/outside-service.py" 8700 "$place" &
+  outside=$!
+  until curl -sf http://127.0.0.1:8700/place; do sleep 0.1; done
+  connect
+  "$old" call a/shop.sell '{}' --as alice --id sold --booked
+  "$old" call a/shop.remind '{"name": "soon", "wait_ms": 0}' --as alice
+  "$old" call a/shop.remind '{"name": "far", "wait_ms": 900000000000}' --as alice
+  until "$old" read a/shop/rung/soon --as alice | grep '{}'; do sleep 0.1; done
+  for name in clerk gone; do "$old" delegate add $name --as alice --method b/bank.pay --read b/bank/ --expires 250000h; done
+  "$old" delegate revoke gone --as alice
+  kill $connector
+}
+
+connect() {
+  timeout 100 "$old" port run a/core --http http://127.0.0.1:8700 --as bob &
+  connector=$!
+}
+
+reopen() {
+  "$old" propose reopen a --validator ../validators/a-v0 --out reopen.proposal --timeout 1m
+  "$old" devnet approve reopen.proposal
+  "$old" enact reopen.proposal
+  until "$old" timers a --as auditor; do sleep 1; done
+  enact timers a
+  connect
+  until "$old" call a/shop.sell '{}' --as alice --id sold-again --booked; do sleep 1; done
+  kill $connector
+}
+
 # Ledger a loses its disks and goes on from a backup by a cut. It is left closed, or else b accepts the cut and it pays again.
 after_cut() {
   start --ledgers a,b --engine "$2" --scheme ed25519
   found a
   found b
   pay a b kept 1
+  [[ $3 != *-7 ]] || furnish
   "$old" devnet stop a 6
   "$old" validator backup ../validators/a-v6 before.tar.gz
   pay a b lost 2
   "$old" devnet kill a all
   rm -rf ../validators/a-*/data
+  [[ $3 != *-7 ]] || trust=../validators/a-v6/public.json
   for seat in 0 1 2 3 4 5 6 0 1 2; do
-    "$old" recover "../validators/a-v$seat" --from before.tar.gz --cut a.cut || [ "$seat" -lt 3 ]
+    "$old" recover "../validators/a-v$seat" --from before.tar.gz ${trust:+--trust "$trust"} --cut a.cut || [ "$seat" -lt 3 ]
   done
   "$old" devnet recover a
-  "$old" accept a.cut
-  until "$old" describe a --as auditor; do sleep 1; done
+  if [[ $3 == *-7 ]]; then
+    "$old" accept a.cut --none
+    "$old" accept a.cut --none --validator ../validators/a-v0
+    until "$old" describe a --validator ../validators/a-v0; do sleep 1; done
+  else
+    "$old" accept a.cut
+    until "$old" describe a --as auditor; do sleep 1; done
+  fi
   if [ "$1" = reopened ]; then
-    "$old" propose cut b a.cut --as auditor --out cut.proposal
-    "$old" devnet approve cut.proposal
-    "$old" enact cut.proposal
+    enact cut b a.cut
+    [[ $3 != *-7 ]] || reopen
     "$old" health --as auditor --wait 60s
     pay a b after 4
   fi
@@ -120,6 +169,7 @@ after_cut() {
   "$old" validator backup ../validators/a-v6 a-v6.tar.gz
   "$old" devnet kill a all
   "$old" devnet kill b all
+  [[ $3 != *-7 ]] || kill $outside
   pack "$3"
 }
 
