@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"flag"
@@ -46,6 +47,7 @@ func TestFormat3LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "form
 func TestFormat4LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format4") }
 func TestFormat5LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format5") }
 func TestFormat6LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format6") }
+func TestFormat7LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format7") }
 
 var releasedFolder = flag.String("released", "",
 	"replay the logs in this folder, which record.sh has filled, in place of the samples")
@@ -160,7 +162,8 @@ func (s simulated) Method(string) contract.Handler { return s }
 func (simulated) MayRead(_, _ string) bool         { return true }
 func (simulated) Allows(contract.Host) bool        { return true }
 
-var simulatedVerbs = strings.Fields("get update peek put delete scan open balance - add emit start wait forward reject panic")
+var simulatedVerbs = strings.Fields(`get update peek put delete scan open balance - add emit start wait forward reject panic
+	append ask pass`)
 
 func (s simulated) Run(host contract.Host, args []byte) []byte {
 	path, digest := strings.Trim(string(args), `"`), uint32(0)
@@ -195,6 +198,12 @@ func (s simulated) Run(host contract.Host, args []byte) []byte {
 			}
 		case "add":
 			host.Add(step.Key, step.Amount)
+		case "append":
+			answer = strconv.Quote(host.ID())
+			host.(contract.Appender).Append("log", []byte(answer))
+		case "ask":
+			answer = string(host.(contract.Asker).Ask([]byte(cmp.Or(step.Key, fmt.Sprint(host.ID(), "@", host.TimeMs())))))
+		case "pass":
 		case "emit":
 			host.Emit("ran", fmt.Appendf(nil, `"%d %s"`, host.TimeMs(), path))
 		case "start":

@@ -33,7 +33,7 @@ func TestOldBackupsAndBackupsOfOldFoldersVerify(t *testing.T) {
 			must(n.t, os.WriteFile(file, backup, 0o600))
 			v.Dir = n.t.TempDir()
 			request := validator.Recovery{Validators: []validator.Config{v.Config}, Files: []string{file}}
-			if v.Name == "b-v6" { // An earlier release has not signed its backup, so the operator says that it believes the state.
+			if v.Name == "b-v6" && v.Ledger.Format < 7 { // That release signed no backup, so the operator says that it believes the state.
 				if validator.Recover(n.ctx, request, func(found *validator.Findings) { request.Chosen = found.States[0].Hash }) == nil {
 					n.t.Error("the state of an unsigned backup was taken unasked")
 				}

@@ -7,8 +7,11 @@
 # statement that any of them reaches, and then a sample of the rest. format4.tar.zst was chosen so among the files of
 # 397c831 that have under 400 KB, and format5.tar.zst is a random sample of the smaller files of e06120f6.
 # format6.tar.zst has those files of b4049aa6's tests that have cuts, settlements or deposits, and a sample of the rest.
+# format7.tar.zst has files of 356aa418: those of under 100 KB that reach a statement which no smaller one does, and a sample of
+# the simulators'.
 # The script fits the latest release. For an earlier one, take the script from the commit that added its files.
 # A log of a contract that released_test.go does not have is of no use.
+# Nor is one that proposes the next format, which its release refused only because it did not know it.
 set -euo pipefail
 export LOGS=$(realpath "$2")
 here=$(dirname "$(realpath "$0")") work=$(mktemp -d)
@@ -66,6 +69,14 @@ func TestRecord(*testing.T) {
 				scripts[path] = []testbed.Step{}
 				for _, each := range s.steps {
 					step := testbed.Step{Operation: uint8(each.operation), Key: each.key, Amount: each.amount, Index: each.child}
+					switch { // Later verbs have the last numbers in released_test.go.
+					case each.operation == ask && s.node.outside == nil:
+						step.Operation = 18
+					case each.operation == ask, each.operation == appendEntry:
+						step.Operation += 6
+					case each.operation > ask:
+						step.Operation -= 2
+					}
 					if each.operation == start || each.operation == forward {
 						step.Key, step.Child = s.children[each.child].method(), s.children[each.child].path
 					}
@@ -81,11 +92,12 @@ func TestRecord(*testing.T) {
 END
 
 # The deals of the search for cuts are run by the contract that released_test.go has. Their judge misses its traces.
-sed -i 's|Program: program{w}|Program: recorded{program{w}}|' internal/testing/sim/cuts/cuts.go
+sed -i 's|Program: program{w}|Program: recorded{program{w}}|' internal/testing/sim/cuts/draw.go
 cat >internal/testing/sim/cuts/record_test.go <<'END'
 package cuts
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -98,14 +110,17 @@ import (
 )
 
 func TestRecord(*testing.T) {
-	for seed := range uint64(96) {
-		w := &world{Hazards: Hazards{OldFormats: seed&1 > 0, Expiry: seed&2 > 0, Rivals: seed&4 > 0, Settlements: seed&8 > 0}}
+	for seed := range uint64(128) {
+		w := &world{Hazards: Hazards{
+			OldFormats: seed&1 > 0, Expiry: seed&2 > 0, Rivals: seed&4 > 0, Settlements: seed&8 > 0,
+			Ports: seed&16 > 0, Delegates: seed&32 > 0, Governance: seed&64 > 0,
+		}}
 		run(seed, w)
 		testbed.Dump(fmt.Sprint("cuts", seed), func() map[string][]testbed.Step {
 			scripts := map[string][]testbed.Step{}
 			for _, d := range w.deals {
-				for _, p := range d.parts {
-					scripts[p.name] = p.steps()
+				for place, p := range d.parts {
+					scripts[p.name] = p.steps(w.Ports && (slices.Index(w.deals, d)+place)%2 == 0)
 				}
 			}
 			return scripts
@@ -121,10 +136,10 @@ func (r recorded) Run(host contract.Host, args []byte) []byte {
 	var deal, place int
 	must(fmt.Sscanf(string(args), `"%d-%d"`, &deal, &place))
 	own := r.deals[deal].parts[place]
-	return simulated{own.name: own.steps()}.Run(host, args)
+	return simulated{own.name: own.steps(r.Ports && (deal+place)%2 == 0)}.Run(host, args)
 }
 
-func (p *part) steps() (steps []testbed.Step) {
+func (p *part) steps(asks bool) (steps []testbed.Step) {
 	do := func(verb string, step testbed.Step) {
 		step.Operation = uint8(slices.Index(simulatedVerbs, verb))
 		steps = append(steps, step)
@@ -134,6 +149,9 @@ func (p *part) steps() (steps []testbed.Step) {
 	}
 	do("open", testbed.Step{Key: "runs/" + p.name})
 	do("add", testbed.Step{Key: "runs/" + p.name, Amount: 1})
+	if asks {
+		do("ask", testbed.Step{Key: p.name})
+	}
 	for i, child := range p.children {
 		if do("start", testbed.Step{Key: child.method(), Child: child.name}); !p.parallel {
 			do("wait", testbed.Step{Index: i})
@@ -147,5 +165,5 @@ func (p *part) steps() (steps []testbed.Step) {
 
 type simulated map[string][]testbed.Step
 END
-sed -n '/^var simulatedVerbs/,$p' internal/ledger/released_test.go >>internal/testing/sim/cuts/record_test.go
+sed -n '/^var simulatedVerbs/,$p' "$here/../../released_test.go" >>internal/testing/sim/cuts/record_test.go
 go test ./internal/testing/sim ./internal/testing/sim/cuts -run TestRecord -count 1
