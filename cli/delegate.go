@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	changeHelp   = "It prints what each ledger has done, and the exit code is 0 only if none lacks the change. Repeating it is safe."
+	changeHelp = "It prints what each ledger has done, and the exit code is 0 only if none lacks the change. Repeating it is safe."
+	clearHelp  = "It changes nothing until every ledger has said that it has not revoked the key, but for those that are\n" +
+		"expelled or are named with --without.\n\n"
 	expiresUsage = "when the key ends: a `time` such as 2028-06-30 or 2028-06-30T17:00:00Z, or a duration such as 12h"
 )
 
@@ -52,7 +54,11 @@ func (app App) delegateInitCommand() *cobra.Command {
 type staffAction func(ctx context.Context, s *session, of staff.Staff, args []string) error
 
 func (app App) onStaff(command *cobra.Command, action staffAction) *cobra.Command {
-	ledgers := command.Flags().StringSlice("ledger", nil, "only on these `ledgers` (default all that the network folder has)")
+	ledgers := command.Flags().StringSlice("ledger", nil, "only on these `ledgers` (default all)")
+	var without []string
+	if command.Name() != "list" {
+		command.Flags().StringSliceVar(&without, "without", nil, "pass over these `ledgers`, which are then neither asked nor changed")
+	}
 	target := app.signerFlags(command, "the `member` whose delegate it is").waits(command)
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
 		member, err := s.member()
@@ -60,13 +66,11 @@ func (app App) onStaff(command *cobra.Command, action staffAction) *cobra.Comman
 			return err
 		}
 		of := staff.Staff{Client: s.Client, Member: member, Ledgers: slices.Compact(slices.Sorted(slices.Values(*ledgers)))}
+		of.Without = without
 		for n, name := range of.Ledgers {
 			if of.Ledgers[n], err = s.ledgerOf(name); err != nil {
 				return err
 			}
-		}
-		if len(of.Ledgers) == 0 {
-			of.Ledgers = s.Trust().Ledgers()
 		}
 		if len(args) > 0 {
 			args = []string{strings.TrimPrefix(args[0], member.Name+"/")}
@@ -119,7 +123,7 @@ func (app App) delegateAddCommand() *cobra.Command {
 		Long: `Let a key call some methods and read some prefixes for a member. It then signs with --as MEMBER/NAME.
 Without --public-key, the key is members/MEMBER/NAME.key, which is made if it is missing.
 
-` + changeHelp,
+` + clearHelp + changeHelp,
 		Example: app.examples(
 			"delegate add alice --as inst01 --method cash/bank.transfer --read cash/bank/balance/inst01: --expires 720h",
 			"delegate add bob --as inst01 --method 'title/registry.*' --paired --expires 8h"),
@@ -190,7 +194,7 @@ func (app App) delegateRenewCommand() *cobra.Command {
 		Long: `Add a delegate again with the scope that it has. That gives it a later expiry, ends its suspension after a cut, or
 carries it over to the member's new key before the old one is retired.
 
-` + changeHelp,
+` + clearHelp + changeHelp,
 		Example: app.examples("delegate renew alice --as inst01 --expires 1440h"),
 		Args:    cobra.ExactArgs(1),
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"strings"
@@ -463,7 +464,8 @@ func (b backend) Submit(requests []pool.Request) []bool {
 }
 
 func (backend) Inspect(context.Context) (*wire.Inspection, error) {
-	return &wire.Inspection{Ledger: "cash", Contracts: []*wire.ContractVersion{{Name: "bank", Version: 2}}}, nil
+	contracts := []*wire.ContractVersion{{Name: "bank", Version: 2}}
+	return &wire.Inspection{Ledger: "cash", Height: math.MaxUint64, Contracts: contracts}, nil
 }
 
 func (backend) Holds(_ context.Context, asked *wire.HoldsRequest) ([]*wire.HoldDetail, error) {

@@ -78,7 +78,7 @@ func TestPortReportsGrantsAndCountersignaturesNameTheLatestCut(t *testing.T) {
 	}
 	must(c.AddDelegate(patient(t), alice, "cash", clerk))
 	query := <-asked
-	for query.Delegates == nil { // The report may have been sent twice.
+	for query.Delegates.GetAdd() == nil { // The report may have been sent twice, and the key is looked for first.
 		query = <-asked
 	}
 	require.Equal(t, binary.BigEndian.Uint64(cut), query.Delegates.GetAdd().Branch)

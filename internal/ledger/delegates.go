@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -125,11 +127,17 @@ func (s staff) isRevoked(key []byte) bool {
 
 func (s staff) add(grant *wire.Delegate) *wire.Fault {
 	l := s.l
-	s.drop(func(d *wire.Delegate) bool { return d.ExpiresMs < l.clock.TimeMs })
-	before := s.find(grant.PublicKey)
-	if fault := s.check(grant, before); fault != nil {
+	if !l.has(rule.ExpiredKeysStay) {
+		s.drop(s.hasExpired)
+	}
+	staying, before := s.stayingBeside(grant), s.find(grant.PublicKey)
+	if !slices.Contains(staying, before) {
+		before = nil
+	}
+	if fault := s.check(grant, before, staying); fault != nil {
 		return fault
 	}
+	s.drop(func(d *wire.Delegate) bool { return !slices.Contains(staying, d) })
 	if newest := l.members[s.member].PublicKey; bytes.Equal(before.GetGrantedBy(), newest) {
 		grant.GrantedBy = newest
 	}
@@ -144,8 +152,24 @@ func (s staff) add(grant *wire.Delegate) *wire.Fault {
 	return nil
 }
 
-func (s staff) check(grant, before *wire.Delegate) *wire.Fault {
-	l, all := s.l, s.l.delegates[s.member]
+func (s staff) hasExpired(d *wire.Delegate) bool { return d.ExpiresMs < s.l.clock.TimeMs }
+
+// stayingBeside returns the delegates that a grant does not displace. One that has expired can still be renewed, until a grant
+// needs its name, its key for another scope, or its place. The first to have expired gives up its place.
+func (s staff) stayingBeside(grant *wire.Delegate) []*wire.Delegate {
+	sameKey := func(d *wire.Delegate) bool { return bytes.Equal(d.PublicKey, grant.PublicKey) }
+	staying := slices.DeleteFunc(slices.Clone(s.l.delegates[s.member]), func(d *wire.Delegate) bool {
+		return s.hasExpired(d) && (sameKey(d) && !prolongs(grant, d) || !sameKey(d) && d.Name == grant.Name)
+	})
+	if len(staying) < limits.Delegates || slices.ContainsFunc(staying, sameKey) {
+		return staying
+	}
+	first := slices.MinFunc(staying, func(a, b *wire.Delegate) int { return cmp.Compare(a.ExpiresMs, b.ExpiresMs) })
+	return slices.DeleteFunc(staying, func(d *wire.Delegate) bool { return d == first && s.hasExpired(d) })
+}
+
+func (s staff) check(grant, before *wire.Delegate, all []*wire.Delegate) *wire.Fault {
+	l := s.l
 	switch {
 	case s.isRevoked(grant.PublicKey):
 		return l.fault(contract.Invalid, reason.DelegateRevoked, s.member)

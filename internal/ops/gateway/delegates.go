@@ -11,7 +11,7 @@ import (
 )
 
 func (g *gateway) staffOf(r *request) staff.Staff {
-	of := staff.Staff{Client: g.Client, Member: r.signer, Ledgers: g.Client.Trust().Ledgers()}
+	of := staff.Staff{Client: g.Client, Member: r.signer, Without: r.query["without"]}
 	if r.query.Has("ledger") {
 		of.Ledgers = []string{r.required("ledger")}
 	}

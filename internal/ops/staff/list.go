@@ -40,7 +40,8 @@ func listed(d client.Delegate) *Listed {
 
 // List returns the delegates by name, along with any errors. One that the ledgers know differently is there several times.
 func (s Staff) List(ctx context.Context) (rows []*Listed, err error) {
-	findings := onEach(s.Ledgers, func(_ int, ledger string) (f finding) {
+	ledgers := s.ledgers()
+	findings := onEach(ledgers, func(_ int, ledger string) (f finding) {
 		f.found, f.err = s.Client.Delegates(ctx, s.Member, ledger)
 		return f
 	})
@@ -48,7 +49,7 @@ func (s Staff) List(ctx context.Context) (rows []*Listed, err error) {
 	alike := map[string]*Listed{}
 	answered := slices.ContainsFunc(findings, func(f finding) bool { return f.err == nil })
 	for n, f := range findings {
-		if !answered || !hasNone(f.err) {
+		if !answered || !client.KeepsNoDelegates(f.err) {
 			err = errors.Join(err, f.err)
 		}
 		for _, d := range f.found {
@@ -57,7 +58,7 @@ func (s Staff) List(ctx context.Context) (rows []*Listed, err error) {
 			if alike[text] == nil {
 				alike[text], rows = row, append(rows, row)
 			}
-			alike[text].Ledgers = append(alike[text].Ledgers, s.Ledgers[n])
+			alike[text].Ledgers = append(alike[text].Ledgers, ledgers[n])
 		}
 	}
 	slices.SortStableFunc(rows, func(a, b *Listed) int { return strings.Compare(a.Name, b.Name) })

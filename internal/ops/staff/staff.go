@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -16,7 +17,6 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ops/view"
-	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/receipt"
 )
 
@@ -24,18 +24,37 @@ import (
 const (
 	Added   = "added"
 	Revoked = "revoked"
-	// Skipped is a ledger on which the member can have no delegates, or has none to renew.
+	// Skipped is a ledger on which the member can have no delegates or has none to renew, or one that is expelled or passed over.
 	Skipped = "skipped"
 )
 
-// searchWait is how long a silent ledger holds up a key's being added to the others.
-const searchWait = 5 * time.Second
-
-// Staff is one member's delegates on some ledgers.
+// Staff is one member's delegates.
 type Staff struct {
-	Client  *client.Client
-	Member  client.Signer
+	Client *client.Client
+	Member client.Signer
+	// Ledgers are those to act on. If there are none, it is every ledger.
 	Ledgers []string
+	// Without are passed over: they are neither asked nor changed.
+	Without []string
+}
+
+func (s Staff) ledgers() []string {
+	if len(s.Ledgers) > 0 {
+		return s.Ledgers
+	}
+	return s.Client.Trust().Ledgers()
+}
+
+// leftOut is the row of a ledger that has not had to answer. That is a failure only if the member has named it as one to act on.
+func (s Staff) leftOut(ledger string) Change {
+	change := Change{Ledger: ledger, State: Skipped, Reason: "the other ledgers have expelled it, and it does not answer"}
+	if slices.Contains(s.Without, ledger) {
+		change.Reason = "it has been passed over"
+	}
+	if len(s.Ledgers) > 0 {
+		return changeOf(ledger, "", receipt.Statement{}, invalid("%s", change.Reason))
+	}
+	return change
 }
 
 // Change is what one ledger has done.
@@ -46,6 +65,8 @@ type Change struct {
 	Height uint64 `json:"height,omitempty"`
 	Reason string `json:"reason,omitempty"`
 
+	// cause is any error, and failure one that counts against the change.
+	cause   error
 	failure *client.Error
 }
 
@@ -60,17 +81,10 @@ func changeOf(ledger, state string, answer receipt.Statement, err error) Change 
 	if errors.Is(failure.Kind, client.ErrRejected) { // That is a verdict on a call.
 		failure.Kind = client.ErrInvalid
 	}
-	if hasNone(err) {
-		return Change{Ledger: ledger, State: Skipped, Reason: failure.Reason}
+	if client.KeepsNoDelegates(err) {
+		return Change{Ledger: ledger, State: Skipped, Reason: failure.Reason, cause: err}
 	}
-	return Change{Ledger: ledger, State: view.KindOf(failure), Reason: failure.Reason, failure: failure}
-}
-
-// hasNone reports whether a ledger has said that it does not know the member, or knows no delegates. It says so only in words.
-func hasNone(err error) bool {
-	failure, ok := errors.AsType[*client.Error](err)
-	return ok && (failure.Code == contract.Unauthorized && strings.HasSuffix(failure.Reason, " is not a member") ||
-		failure.Code == contract.Invalid && strings.Contains(failure.Reason, released.NeedsFormat))
+	return Change{Ledger: ledger, State: view.KindOf(failure), Reason: failure.Reason, cause: err, failure: failure}
 }
 
 func invalid(format string, args ...any) error {
@@ -109,75 +123,117 @@ func onEach[T any](ledgers []string, ask func(n int, ledger string) T) []T {
 
 // finding is what one ledger has under a name or a key.
 type finding struct {
-	found   []client.Delegate
-	revoked bool
-	err     error
+	found []client.Delegate
+	err   error
 }
 
 func (s Staff) find(ctx context.Context, ledger, name string, key []byte) (f finding) {
-	f.found, f.revoked, f.err = s.Client.FindDelegate(ctx, s.Member, ledger, name, key)
+	f.found, _, f.err = s.Client.FindDelegate(ctx, s.Member, ledger, name, key)
 	return f
 }
 
-// checkUnrevoked keeps a key from coming back on a ledger that has missed its revocation, or has lost that in a cut.
-func (s Staff) checkUnrevoked(ctx context.Context, key []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, searchWait)
-	defer cancel()
-	all := s.Client.Trust().Ledgers()
-	for n, f := range onEach(all, func(_ int, ledger string) finding { return s.find(ctx, ledger, "", key) }) {
-		if f.revoked {
-			return invalid("%s has revoked that key on %s, so it is added nowhere: revoke it again, and make a new one",
-				s.Member.Name, all[n])
-		}
-	}
-	return nil
-}
-
-// Add adds a delegate, unless any ledger that answers has revoked its key.
+// Add adds a delegate, once every ledger has said that it has not revoked its key.
 func (s Staff) Add(ctx context.Context, d client.Delegate) ([]Change, error) {
-	if err := s.checkUnrevoked(ctx, d.PublicKey); err != nil {
+	cleared, err := s.Client.ClearKey(ctx, s.Member, d.PublicKey, s.Without...)
+	if err != nil {
 		return nil, err
 	}
-	changes := onEach(s.Ledgers, func(_ int, ledger string) Change { return s.add(ctx, ledger, d) })
+	changes := onEach(s.ledgers(), func(_ int, ledger string) Change { return s.add(ctx, cleared, ledger, d) })
 	return changes, verdict(changes, Added)
 }
 
-func (s Staff) add(ctx context.Context, ledger string, d client.Delegate) Change {
-	answer, err := s.Client.AddDelegate(ctx, s.Member, ledger, d)
+func (s Staff) add(ctx context.Context, cleared *client.ClearedKey, ledger string, d client.Delegate) Change {
+	if !cleared.Heard(ledger) && slices.Contains(s.Client.Trust().Ledgers(), ledger) {
+		return s.leftOut(ledger)
+	}
+	answer, err := cleared.Add(ctx, ledger, d)
 	return changeOf(ledger, Added, answer, err)
 }
 
 // Renew adds a delegate again wherever it is listed, with a new expiry unless that is zero. Each ledger is given the scope that
-// it has, so that none can widen another's.
+// it has, so that none can widen another's. The name may have another key on each, and each key is cleared as it is for Add.
 func (s Staff) Renew(ctx context.Context, name string, expires time.Time) ([]Change, error) {
-	changes := onEach(s.Ledgers, func(_ int, ledger string) Change {
+	var findings, clearings sync.Map
+	roll := s.Client.AskEveryLedger(ctx, s.Member, s.Without, func(ctx context.Context, ledger string) (uint64, error) {
 		f := s.find(ctx, ledger, name, nil)
-		if f.err == nil && len(f.found) == 0 {
-			return Change{Ledger: ledger, State: Skipped, Reason: "it has no delegate of that name"}
+		findings.Store(ledger, f)
+		return 0, f.err
+	})
+	if err := roll.Err("the key is renewed nowhere, since it may have been revoked on"); err != nil {
+		return nil, err
+	}
+	changes := onEach(s.ledgers(), func(_ int, ledger string) Change {
+		if !slices.Contains(roll.Answered, ledger) {
+			return s.leftOut(ledger)
 		}
-		if f.err == nil && f.found[0].Suspended {
-			f.err = s.checkUnrevoked(ctx, f.found[0].PublicKey)
-		}
+		stored, _ := findings.Load(ledger)
+		f := stored.(finding)
 		if f.err != nil {
 			return changeOf(ledger, Added, receipt.Statement{}, f.err)
 		}
-		f.found[0].Expires = cmp.Or(expires, f.found[0].Expires)
-		return s.add(ctx, ledger, f.found[0])
+		if len(f.found) == 0 {
+			return Change{Ledger: ledger, State: Skipped, Reason: "it has no delegate of that name"}
+		}
+		d := f.found[0]
+		d.Expires = cmp.Or(expires, d.Expires)
+		clearing, _ := clearings.LoadOrStore(string(d.PublicKey), sync.OnceValues(func() (*client.ClearedKey, error) {
+			return s.Client.ClearKey(ctx, s.Member, d.PublicKey, s.Without...)
+		}))
+		cleared, err := clearing.(func() (*client.ClearedKey, error))()
+		if err != nil {
+			return changeOf(ledger, Added, receipt.Statement{}, err)
+		}
+		return s.add(ctx, cleared, ledger, d)
 	})
 	return changes, verdict(changes, Added)
 }
 
-// Revoke ends the delegate of a name, or a key, or both. No ledger that has it waits for another. One that lacks the name revokes
-// the key that another has under it, since a liar may be holding back its grant.
-func (s Staff) Revoke(ctx context.Context, name string, key []byte) ([]Change, error) {
-	named := make(chan []byte, len(s.Ledgers))
+// Revoke ends the delegate of a name, or a key, or both, wherever it can. Unless the ledgers have been named, it then fails if
+// it has missed any that had to answer, even one that the client does not know.
+func (s Staff) Revoke(ctx context.Context, name string, key []byte) (changes []Change, _ error) {
+	asked := slices.DeleteFunc(slices.Clone(s.ledgers()), func(ledger string) bool { return slices.Contains(s.Without, ledger) })
+	revokeOn := s.revoker(name, key, len(asked))
+	if len(s.Ledgers) > 0 {
+		changes = onEach(s.Ledgers, func(_ int, ledger string) Change {
+			if !slices.Contains(asked, ledger) {
+				return s.leftOut(ledger)
+			}
+			return revokeOn(ctx, ledger)
+		})
+		return changes, verdict(changes, Revoked)
+	}
+	var done sync.Map
+	roll := s.Client.AskEveryLedger(ctx, s.Member, s.Without, func(ctx context.Context, ledger string) (uint64, error) {
+		change := revokeOn(ctx, ledger)
+		done.Store(ledger, change)
+		return change.Height, change.cause
+	})
+	all := slices.AppendSeq(s.ledgers(), maps.Keys(roll.Missing))
+	for _, ledger := range slices.Compact(slices.Sorted(slices.Values(all))) {
+		stored, _ := done.Load(ledger)
+		change, _ := stored.(Change)
+		switch missing := roll.Missing[ledger]; {
+		case missing != nil && change.failure == nil:
+			change = changeOf(ledger, Revoked, receipt.Statement{}, missing)
+		case missing == nil && change.State != Revoked && !slices.Contains(roll.Answered, ledger):
+			change = s.leftOut(ledger)
+		}
+		changes = append(changes, change)
+	}
+	return changes, verdict(changes, Revoked)
+}
+
+// revoker returns what must be called once for each of so many ledgers. No ledger that has the delegate waits for another. One
+// that lacks the name revokes the key that another has under it, since a liar may be holding back its grant.
+func (s Staff) revoker(name string, key []byte, ledgers int) func(context.Context, string) Change {
+	named := make(chan []byte, ledgers)
 	elsewhere := sync.OnceValue(func() (first []byte) {
-		for n := 0; n < len(s.Ledgers) && first == nil; n++ {
+		for n := 0; n < ledgers && first == nil; n++ {
 			first = <-named
 		}
 		return first
 	})
-	changes := onEach(s.Ledgers, func(_ int, ledger string) Change {
+	return func(ctx context.Context, ledger string) Change {
 		var own []byte
 		f := s.find(ctx, ledger, name, nil)
 		if len(f.found) > 0 {
@@ -191,8 +247,7 @@ func (s Staff) Revoke(ctx context.Context, name string, key []byte) ([]Change, e
 			return s.revoke(ctx, ledger, own, key)
 		}
 		return s.forestall(ctx, ledger, elsewhere())
-	})
-	return changes, verdict(changes, Revoked)
+	}
 }
 
 // forestall revokes a key on another ledger's word, unless this one has it under another name.

@@ -4,7 +4,7 @@ export type { Bound, Change, Sheet } from "./books.js";
 export type { ChangedBlock, Deal } from "./changed.js";
 export type { ChangeOptions } from "./changes.js";
 export { type Call, type CallOptions, type CallRef, Client, type ClientOptions } from "./client.js";
-export type { HistoryOptions, ListOptions, StatementOptions, WaitOptions } from "./client.js";
+export type { EveryLedgerOptions, HistoryOptions, ListOptions, StatementOptions, WaitOptions } from "./client.js";
 export { LostCursorError, type Moment } from "./cursor.js";
 export { BeyondCutError, type Cut, UnacceptedError } from "./cut.js";
 export type { Delegate, ListedDelegate } from "./delegate.js";
