@@ -152,6 +152,7 @@ func (l *Ledger) executeInputs(block *Block) (started, repeatedBytes int) {
 	for _, decree := range block.Decrees {
 		l.govern(decree)
 	}
+	l.endGuesses()
 	l.level()
 	l.seekWitnesses()
 	l.settle()

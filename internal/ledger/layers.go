@@ -25,6 +25,9 @@ type shared struct {
 	latecomer   bool
 	predecessor predecessor
 
+	// nextFormat is the one that this block has enacted, or 0.
+	nextFormat uint32
+
 	version   uint32
 	chain     *ledgerpb.Chain
 	clock     *ledgerpb.Clock
@@ -216,8 +219,6 @@ type governance struct {
 	*cuts
 	// judged has the digests of the proposals whose answers are stored.
 	judged map[identity.Digest]bool
-	// nextFormat is the one that this block has enacted, or 0.
-	nextFormat uint32
 }
 
 // Ledger is one replica of one ledger. It is not safe for concurrent use.

@@ -12,15 +12,13 @@ import (
 // has waited under half as long. A burst that arrived together is thus served to the end of its time.
 //
 // The retry keeps its age, so it goes to the front with all its time, and no call starves. A tree that has borrowed an
-// age keeps its place, since others wait for its funds. So does a writer with a forecast. It needs no time once it has the lock,
-// and every reader that has run ahead of it would be refused with it.
+// age keeps its place, since others wait for its funds.
 
 // yieldsToLater is for a waiter for a lock.
 func (l *timers) yieldsToLater(waiter *hold.Waiter) bool {
 	p, waited := l.presenceOf(waiter.Owner.Root, waiter.Owner.Serial), l.clock.ActiveMs-waiter.SinceMs
 	isFresh := func(last *hold.Waiter) bool { return 2*(l.clock.ActiveMs-last.SinceMs) < waited }
-	stays := p.LentPriority != 0 || waiter.Forecast != nil && l.has(rule.ForecastsKeepTheirPlace)
-	return l.has(rule.LateWaitersYield) && waited > l.leftMs(p) && !stays &&
+	return l.has(rule.LateWaitersYield) && waited > l.leftMs(p) && p.LentPriority == 0 &&
 		(slices.ContainsFunc(waiter.LastBehind(), isFresh) || slices.ContainsFunc(l.lastToBeServed(waiter, waited), isFresh))
 }
 

@@ -206,3 +206,36 @@ func TestASettlementNumbersAParkedEntry(t *testing.T) {
 	w.wantAnswer("b", commitBy(serial, receipt), "")
 	w.wantLog("settled")
 }
+
+func TestALockOnALogOutlastsTheLeaseOfATreeThatAppendsToIt(t *testing.T) {
+	for _, read := range []string{"get n/@log", "get " + numbered.Entry("n/@log", 1), "scan n/@log/", "scan n"} {
+		w := newCutWorld(t, nil)
+		w.submit(w.call("first", "a", "call b [ "+read+" get name append n first ]"))
+		w.flow("a", "b")
+		w.flow("b", "a")
+		w.cut["a>b"] = true
+		w.pass(leaseMs)
+		w.submit(w.call("early", "b", "append n early"), w.call("other", "b", "put name x append next x"))
+		w.pass(100)
+		w.wantResult("other", "{}")
+		w.wantResult("early", "")
+		clear(w.cut)
+		w.run()
+		w.wantLog("first", "early")
+	}
+}
+
+func TestADryRunAppendsToALogThatHasGrownSinceItWasRead(t *testing.T) {
+	for _, read := range []string{"get n/@log", "get " + numbered.Entry("n/@log", 1)} {
+		w := newCutWorld(t, nil)
+		dry := w.call("dry", "b", read+" call c [ ] append n dry")
+		dry.DryRun = true
+		w.submit(dry)
+		w.submit(w.call("real", "b", "append n real"))
+		w.run()
+		if got := w.outcomes["dry"]; got.GetStatus() != wire.Status_STATUS_REHEARSED {
+			t.Errorf("after %q: %s", read, describe(got))
+		}
+		w.wantLog("real")
+	}
+}

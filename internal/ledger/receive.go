@@ -169,6 +169,9 @@ func (l *strand) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 		}
 	}
 	l.noteGuess(p, call.Guessed)
+	if l.refuseGuess(p) {
+		return nil
+	}
 	p.noteUnasked(call.Unasked)
 	if fault := l.takeSegment(p, call, from.Peer()); fault != nil {
 		if p.SegmentsRun == 0 {
@@ -207,6 +210,9 @@ func (l *strand) onResult(from string, result *ledgerpb.Result) {
 		return
 	}
 	l.noteGuess(p, result.Guessed)
+	if l.refuseGuess(p) {
+		return
+	}
 	p.noteUnasked(result.Unasked)
 	switch {
 	case result.GiveUp || result.Check || result.Turn:

@@ -8,7 +8,7 @@ import (
 )
 
 // A waiting writer may have a forecast of what it will leave in the record. A reader behind it may take that as its guess, and go
-// on. The reader's wait stays in line like any other, though no segment waits for it. The ledger's forecast.go has the argument.
+// on. The reader's wait stays in line like any other, though no segment waits for it. Only format 7 does that.
 
 // Outlook returns the record that a new waiter will find, if every writer before it does as is forecast. It is nil if that is not
 // known.

@@ -3,6 +3,7 @@ package hold
 import (
 	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/numbered"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // An append to a numbered log is a reservation on its head. So appends go together, and a reader of the head waits for them.
@@ -10,19 +11,45 @@ import (
 // Append reserves a place in a log.
 func (t *Table) Append(owner *Owner, at tree.Position, head string) Verdict {
 	e, own := t.find(owner, Target{Key: head})
-	if !t.isLog(e) {
+	if !t.isLog(owner, e) {
 		return WrongKind
 	}
 	_, verdict := t.acquire(owner, at, e, own, Reserved, 0)
 	return verdict
 }
 
+// placedAppends returns a tree's appends to the logs whose lengths it has locked, by the head or by a prefix above that. Those locks
+// must outlast its lease. Whoever changes a key after a lapse comes later than the tree, but an append that was let in then would
+// be numbered before the tree's own. Changes to a balance have no such order.
+func (t *Table) placedAppends(owner *Owner) (placed []*Hold) {
+	if !rule.AppendsKeepLocks.In(t.Format) {
+		return nil
+	}
+	for _, h := range owner.holds {
+		if h.modes&Reserved == 0 || h.entry.base(h).IsBalance() {
+			continue
+		}
+		locked := h.modes&Shared != 0
+		for above := range t.neighbours(h.entry) {
+			locked = locked || owner.Has(above.Target)
+		}
+		if locked {
+			placed = append(placed, h)
+		}
+	}
+	return placed
+}
+
 // isLog is false if a first state, or a format that had no logs, has left something in the way of the next entries.
-func (t *Table) isLog(head *entry) bool {
+func (t *Table) isLog(owner *Owner, head *entry) bool {
 	if head.reserved > 0 {
 		return true
 	}
-	length, ok := numbered.Length(head.committed.JSON())
+	stored := head.committed
+	if owner.Private && rule.DryLogsFresh.In(t.Format) { // A dry run keeps the head that it has read, and holds up no append.
+		stored = t.store.Get(head.Key)
+	}
+	length, ok := numbered.Length(stored.JSON())
 	ok = ok && length <= numbered.Longest
 	if ok {
 		t.count(scannedWork)

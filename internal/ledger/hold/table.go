@@ -379,12 +379,13 @@ func (t *Table) apply(h *Hold) {
 	t.shed(h.owner, e)
 }
 
-// EndLease drops a tree's shared holds, and reports whether it had any. Its other holds wait for the decision, however late.
+// EndLease drops a tree's shared holds, and reports whether it had any. Its other holds wait for the decision, however late, and so
+// does its lock on a log in which it has read the place of its own entry.
 func (t *Table) EndLease(owner *Owner) (lapsed bool) {
 	if owner.Private || !slices.ContainsFunc(owner.holds, func(h *Hold) bool { return h.modes&Shared != 0 }) {
 		return false
 	}
-	holds := owner.holds
+	holds, placed := owner.holds, t.placedAppends(owner)
 	owner.holds, owner.index = nil, nil
 	for _, h := range holds {
 		if h.modes == Shared {
@@ -396,6 +397,9 @@ func (t *Table) EndLease(owner *Owner) (lapsed bool) {
 			t.setModes(h, h.modes&^Shared)
 			t.changed(h.entry)
 		}
+	}
+	for _, h := range placed {
+		t.setModes(h, h.modes|Shared)
 	}
 	return true
 }

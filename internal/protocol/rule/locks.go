@@ -6,5 +6,11 @@ const LateWaitersYield Rule = 6
 // CrowdsRetryLast has a call lose its age if it is refused for an overload or a wrong guess, as it does for an outage.
 const CrowdsRetryLast Rule = 8
 
-// ForecastsKeepTheirPlace exempts from LateWaitersYield a writer that readers have run ahead of.
-const ForecastsKeepTheirPlace Rule = 8
+// ReadersWait ends Forecasts. No tree runs on another's uncommitted write, and one that has done so in format 7 is refused.
+const ReadersWait Rule = 8
+
+// AppendsKeepLocks has a log stay locked after the lease of a tree that has both read it and appended to it.
+const AppendsKeepLocks Rule = 8
+
+// DryLogsFresh has a dry run's append judge a log by its present length, and not by one that it has read before.
+const DryLogsFresh Rule = 8

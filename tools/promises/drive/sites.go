@@ -89,7 +89,7 @@ func (r *run) mixThreads(ledger string) error {
 	return nil
 }
 
-// tariff is a register that many trees read, and that only calls on its own ledger change. So readers run ahead of its writers.
+// tariff is a register that many trees read, and that only calls on its own ledger change. So readers queue behind its writers.
 const tariffLedger, tariff = "customs", record.RegisterPrefix + "tariff/0"
 
 func (a *author) tariffChange() *record.Call {

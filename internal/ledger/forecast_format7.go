@@ -8,22 +8,51 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// A writer of a record that every deal reads must wait for the deals in flight, and the later ones must wait for the writer. But
-// only their votes need to. So the ledger runs a waiting writer's method on the side, to learn what it will write. A later reader
-// queues for its lock as always, and meanwhile goes on with that value as its guess. Two rules make any guess safe.
+// In format 7 alone, a ledger runs a waiting writer's method on the side, to learn what it will write. A later reader queues for its
+// lock as always, and meanwhile goes on with that value as its guess.
 //
-//  1. A tree neither votes nor commits here until it has the lock, and has found the record as it guessed. It has then done just
-//     what it would have done had it waited, and it holds every lock until its decision.
+//  1. A tree neither votes nor commits here until it has the lock, and has found the record as it guessed.
 //  2. A tree that guesses marks its calls and results, and so does one that has been sent such a message. Neither is ever
 //     rejected for good. It is refused instead, and a retry does not guess.
 //
-// Giving the writer its lock early, and showing readers its provisional write, would gain as much. But trees would then depend on
-// each other outside the queues, where wound-wait does not see it.
+// That is not safe. Whatever such a tree does shows a value that may never commit, even the holds that it takes in others' way. So
+// from format 8 a reader waits, and a tree that comes with a guess from format 7 is refused before it does anything more.
+
+// readersWait is true from the enactment of format 8, so that no guess outlives that block.
+func (l *shared) readersWait() bool { return rule.ReadersWait.In(max(l.version, l.nextFormat)) }
+
+// refuseGuess reports whether it has failed a tree that may no longer rest on a guess. Its trace is not given out.
+func (l *trees) refuseGuess(p *presence) bool {
+	if !p.restsOnGuess() || !l.readersWait() {
+		return false
+	}
+	l.inTurn()
+	l.halt(p)
+	l.touch(p) // Its root may not know of it yet.
+	p.Trace = nil
+	l.failTree(p, l.fault(contract.Conflict, reason.Guessed), nil)
+	return true
+}
+
+// endGuesses refuses the guesses that a switch has found under way. A participant that has voted is left to its root, which may
+// have committed.
+func (l *trees) endGuesses() {
+	if !rule.ReadersWait.In(l.nextFormat) || l.closed() {
+		return
+	}
+	l.eachForest(func(f *forest) {
+		f.each(func(p *presence) {
+			if !p.Failed && (p.isRoot() || p.unfinished()) {
+				l.refuseGuess(p)
+			}
+		})
+	})
+}
 
 // forecast is for a segment that has just begun to wait for a hold. A writer that needs no other ledger is nearly sure to commit.
 func (l *strand) forecast(s *segment, w *hold.Waiter) {
 	p := s.presence
-	if w.Mode != hold.Exclusive || s.path != "" || len(s.Children) > 0 || !l.has(rule.Forecasts) {
+	if w.Mode != hold.Exclusive || s.path != "" || len(s.Children) > 0 || !l.has(rule.Forecasts) || l.readersWait() {
 		return
 	}
 	found := l.holds.Outlook(w)
@@ -44,7 +73,7 @@ func (h *host) read(key string) (hold.Value, hold.Verdict) {
 	}
 	value, verdict := h.ledger.taker.Read(h.owner(), h.at, key, hold.Shared)
 	t := h.segment.presence.Tree
-	if retry := t.Priority < t.StartedMs*1000; verdict != hold.Queued || retry {
+	if retry := t.Priority < t.StartedMs*1000; verdict != hold.Queued || retry || h.ledger.readersWait() {
 		return value, verdict
 	}
 	value = h.ledger.holds.Guess(h.newestWait(), h.at)

@@ -11,11 +11,21 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// waitingWriter has an old reader hold the record k of ledger b until d hears from b, and a writer wait for that.
-func waitingWriter(t *testing.T, script string, change func(writer *wire.Call)) cutWorld {
+// worldWithRecords has four ledgers of one format, which restart after every block.
+func worldWithRecords(t *testing.T, format uint32) cutWorld {
 	w := cutWorld{newWorld(t, "b k \"1\"\nb other \"1\"\nc f 5", nil)}
+	w.upgrade(format)
 	w.ledgers, w.restarts = w.ledgers[:4], true
 	w.run()
+	return w
+}
+
+func waitingWriter(t *testing.T, script string, change func(writer *wire.Call)) cutWorld {
+	return worldWithRecords(t, 7).withWaitingWriter(script, change)
+}
+
+// withWaitingWriter has an old reader hold the record k of ledger b until d hears from b, and a writer wait for that.
+func (w cutWorld) withWaitingWriter(script string, change func(writer *wire.Call)) cutWorld {
 	w.submit(w.call("old", "d", "call b [ get k ]"))
 	w.cut["b>d"] = true
 	w.pass(50)
@@ -125,6 +135,7 @@ func TestAGuessThatWaitsForLongSurvivesARestart(t *testing.T) {
 	trips := limits.CheckpointEveryMs/tripMs + 2
 	for _, restarts := range []bool{false, true} {
 		w := cutWorld{newWorld(t, `b k "1"`, nil)}
+		w.upgrade(7)
 		w.ledgers, w.restarts = w.ledgers[:4], restarts
 		w.run()
 		w.cut["b>d"] = true
@@ -145,26 +156,17 @@ func TestAGuessThatWaitsForLongSurvivesARestart(t *testing.T) {
 	}
 }
 
-func TestAWriterDoesNotGiveWayToTheReadersThatHaveRunAheadOfIt(t *testing.T) {
-	w := waitingWriter(t, "put k 2", func(writer *wire.Call) { writer.DeadlineMs = 2000 })
-	readers := []string{"first", "second", "third"}
-	for _, id := range readers {
-		w.submit(w.call(id, "a", "call b [ get k ]"))
-		w.pass(450)
-	}
-	w.release()
-	w.wantResult("writer", "{}")
-	for _, id := range readers {
-		w.wantResult(id, `{{k="2"}}`)
-	}
-}
-
 func TestCallsThatWereRefusedInACrowdDoNotOvertakeALaterWriter(t *testing.T) {
 	for cause, script := range map[reason.Cause]string{
 		reason.Guessed: "call b [ get k ]", reason.HoldsCapped: "call c [ put y 1 ] call b [ get k ]",
 	} {
 		w := cutWorld{newWorld(t, "b k \"1\"\nc x \"0\"\nc y \"0\"", &wire.Limits{LocksPerRoot: 1})}
+		w.upgrade(7)
 		w.ledgers = w.ledgers[:4]
+		w.switchToNewest("a", "c", "d")
+		if cause != reason.Guessed {
+			w.switchToNewest("b")
+		}
 		w.run()
 		w.cut["b>d"], w.cut["c>d"] = true, true
 		w.submit(w.call("old", "d", "call b [ get k ]"))
