@@ -8,9 +8,10 @@ import (
 	"harbourline.example/calltree/internal/protocol/reason"
 )
 
-// Log is the numbered log with this name, such as "declarations" or "invoices/NL". Any number of undecided trees can append
-// to it. The ledger numbers each entry when it applies that tree, from 1 and with no gap, and never changes it. After a
-// cut of the ledger the numbers jump far ahead, so that none is given twice. Use Scan to go through the entries.
+// Log is the numbered log with this name, such as "declarations" or "invoices/NL". Any number of one root's undecided trees
+// can append to it, and different roots take turns. The ledger numbers each entry when it applies that tree, from 1 and with no
+// gap, and never changes it. After a cut of the ledger the numbers jump far ahead, so that none is given twice. Use Scan to go
+// through the entries.
 //
 // A tree never sees its own entries or their numbers. Its signers are told each number in an event named "appended".
 type Log[T any] string

@@ -8,15 +8,15 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// In format 7 alone, a ledger runs a waiting writer's method on the side, to learn what it will write. A later reader queues for its
-// lock as always, and meanwhile goes on with that value as its guess.
+// In format 7 alone, a ledger runs a waiting writer's method on the side, to learn what it will write. A later reader queues for
+// its lock as always, and meanwhile goes on with that value as its guess.
 //
 //  1. A tree neither votes nor commits here until it has the lock, and has found the record as it guessed.
 //  2. A tree that guesses marks its calls and results, and so does one that has been sent such a message. Neither is ever
 //     rejected for good. It is refused instead, and a retry does not guess.
 //
-// That is not safe. Whatever such a tree does shows a value that may never commit, even the holds that it takes in others' way. So
-// from format 8 a reader waits, and a tree that comes with a guess from format 7 is refused before it does anything more.
+// That is not safe. Whatever such a tree does shows a value that may never commit, even the holds that it takes in others' way.
+// So from format 8 a reader waits, and a tree that comes with a guess from format 7 is refused before it does anything more.
 
 // readersWait is true from the enactment of format 8, so that no guess outlives that block.
 func (l *shared) readersWait() bool { return rule.ReadersWait.In(max(l.version, l.nextFormat)) }

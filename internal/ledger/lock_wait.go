@@ -26,7 +26,7 @@ func (l *timers) yieldsToLater(waiter *hold.Waiter) bool {
 // they read a record and then write it. That shows when the lock changes hands and the waiter is still kept back.
 func (l *timers) lastToBeServed(waiter *hold.Waiter, waited int64) []*hold.Waiter {
 	for _, blocker := range l.holds.Blockers(waiter) {
-		if h := blocker.InTheWayOf(waiter); l.holdAge(l.presenceOf(blocker.Root, blocker.Serial), h.SinceMs) < waited {
+		if h := l.holds.InTheWayOf(blocker, waiter); l.holdAge(l.presenceOf(blocker.Root, blocker.Serial), h.SinceMs) < waited {
 			return l.holds.LastKeptBack(h, waiter)
 		}
 	}

@@ -42,9 +42,9 @@ func TestEntriesAreNumberedAsTheyAreApplied(t *testing.T) {
 	dry.DryRun = true
 	w.submit(dry, w.call("quick", "b", "append n quick"))
 	w.wantResult("dry", "{}")
-	w.wantLog("quick")
+	w.wantResult("quick", "")
 	w.run()
-	w.wantLog("quick", "slow1", "slow2")
+	w.wantLog("slow1", "slow2", "quick")
 	var told []string
 	for _, block := range w.executed {
 		for _, leaf := range block.result.Leaves {
@@ -53,7 +53,7 @@ func TestEntriesAreNumberedAsTheyAreApplied(t *testing.T) {
 			}
 		}
 	}
-	if len(told) != 3 || told[2] != `alice slow appended {"log":"s/n","number":3}` {
+	if len(told) != 3 || told[2] != `alice quick appended {"log":"s/n","number":3}` {
 		t.Errorf("the events are %q", told)
 	}
 }
@@ -147,7 +147,7 @@ func TestNoNumberIsGivenAgainAfterACut(t *testing.T) {
 		}
 	}
 	want := []string{
-		`kept:1}`, `lost:2}`, `voted:3}`, fmt.Sprintf(`voted:%d,"after":1}`, starts[1]+1), fmt.Sprintf(`later:%d}`, starts[1]+2),
+		`kept:1}`, `voted:2}`, `lost:3}`, fmt.Sprintf(`voted:%d,"after":1}`, starts[1]+1), fmt.Sprintf(`later:%d}`, starts[1]+2),
 		fmt.Sprintf(`lost2:%d}`, starts[1]+3), fmt.Sprintf(`lost3:%d,"after":%d}`, starts[2]+1, starts[1]+2),
 		fmt.Sprintf(`last:%d,"after":%d}`, starts[3]+1, starts[1]+2),
 	}
@@ -207,7 +207,7 @@ func TestASettlementNumbersAParkedEntry(t *testing.T) {
 	w.wantLog("settled")
 }
 
-func TestALockOnALogOutlastsTheLeaseOfATreeThatAppendsToIt(t *testing.T) {
+func TestNoAppendPassesACommittedOneWhoseLeaseHasEnded(t *testing.T) {
 	for _, read := range []string{"get n/@log", "get " + numbered.Entry("n/@log", 1), "scan n/@log/", "scan n"} {
 		w := newCutWorld(t, nil)
 		w.submit(w.call("first", "a", "call b [ "+read+" get name append n first ]"))
@@ -215,13 +215,13 @@ func TestALockOnALogOutlastsTheLeaseOfATreeThatAppendsToIt(t *testing.T) {
 		w.flow("b", "a")
 		w.cut["a>b"] = true
 		w.pass(leaseMs)
-		w.submit(w.call("early", "b", "append n early"), w.call("other", "b", "put name x append next x"))
-		w.pass(100)
+		w.submit(w.call("stranger", "b", "append n stranger"), w.call("other", "b", "put name x append next x"))
+		w.settle()
 		w.wantResult("other", "{}")
-		w.wantResult("early", "")
+		w.wantResult("stranger", "")
 		clear(w.cut)
 		w.run()
-		w.wantLog("first", "early")
+		w.wantLog("first", "stranger")
 	}
 }
 

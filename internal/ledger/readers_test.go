@@ -69,7 +69,8 @@ func TestNothingIsMadeFromAWriteThatNeverCommits(t *testing.T) {
 
 func TestAGuessFromFormatSevenIsRefusedBeforeItRuns(t *testing.T) {
 	for script, switched := range map[string][]string{
-		"call b [ copy k c [ put seen$ x ] ]": {"c"}, "call b [ copy k a [ call a/s.$ [ ] ] ]": {"a"}, "call b [ get k ] put seen x": {"a"},
+		"call b [ copy k c [ put seen$ x ] ]": {"c"}, "call b [ copy k a [ call a/s.$ [ ] ] ]": {"a"},
+		"call b [ get k ] put seen x": {"a"},
 	} {
 		w := worldWithRecords(t, 7)
 		w.switchToNewest(switched...)

@@ -232,7 +232,6 @@ func (l *timers) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Faul
 	if l.yieldsToLater(waiter) {
 		return l.fault(contract.Conflict, reason.LineTooLong, waiter.Key())
 	}
-	waited := l.clock.ActiveMs - waiter.SinceMs
 	for _, blocker := range l.holds.Blockers(waiter) {
 		if root := l.streams[blocker.Root]; root != nil && root.absent() {
 			fault := l.unavailable(root)
@@ -240,24 +239,29 @@ func (l *timers) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Faul
 			fault.Cause, fault.Details = stranded.Cause, stranded.Details
 			return fault
 		}
-		if holder := l.presenceOf(blocker.Root, blocker.Serial); blocker.Compare(waiter.Owner.Age) > 0 && waited > l.patience(holder) {
+		holder := l.presenceOf(blocker.Root, blocker.Serial)
+		if blocker.Compare(waiter.Owner.Age) > 0 && l.hasHadItsTime(holder, waiter) {
 			l.wound(holder, waiter)
 		}
 	}
 	return nil
 }
 
-// patience is how long a younger holder is given to finish by itself. A deadlock lasts that long, and the calls that queue up
-// meanwhile make the next one likelier, so it is no more than one round trip.
-func (l *timers) patience(holder *presence) int64 {
+// hasHadItsTime reports whether a younger holder has been given long enough to finish by itself. A deadlock lasts that long, and
+// the calls that queue up meanwhile make the next one likelier, so it is no more than one round trip. But most of a turn at a log
+// goes to trees that are younger than some waiter, with no deadlock. They get longer, from when the turn began.
+func (l *timers) hasHadItsTime(holder *presence, waiter *hold.Waiter) bool {
 	var slowest int64
 	for _, other := range holder.peers {
 		slowest = max(slowest, other.RoundTripMs)
 	}
-	if l.has(rule.PromptWounds) {
-		return max(slowest, limits.SweepMs)
+	waited := l.clock.ActiveMs - waiter.SinceMs
+	if l.holds.WaitsForTurn(waiter) {
+		waited = min(waited, l.holdAge(holder, l.holds.InTheWayOf(&holder.owner, waiter).SinceMs))
+	} else if l.has(rule.PromptWounds) {
+		return waited > max(slowest, limits.SweepMs)
 	}
-	return limits.WoundAfterMs + 2*slowest
+	return waited > limits.WoundAfterMs+2*slowest
 }
 
 // wound asks a tree's root to abort it. The root may have committed it already, so it goes on running here.
@@ -266,7 +270,7 @@ func (l *timers) wound(p *presence, waiter *hold.Waiter) {
 	if !p.isRoot() && (p.Wounded || p.Failed) {
 		return
 	}
-	fault := l.fault(contract.Conflict, reason.Wounded, p.owner.InTheWayOf(waiter).Key())
+	fault := l.fault(contract.Conflict, reason.Wounded, l.holds.InTheWayOf(&p.owner, waiter).Key())
 	if p.isRoot() {
 		l.abort(p, fault, nil)
 	} else {

@@ -6,7 +6,8 @@ import (
 	"harbourline.example/calltree/internal/protocol/rule"
 )
 
-// An append to a numbered log is a reservation on its head. So appends go together, and a reader of the head waits for them.
+// An append to a numbered log is a reservation on its head. So one root's appends go together, and a reader of the head waits
+// for them. Those of different roots take turns: see turn.go.
 
 // Append reserves a place in a log.
 func (t *Table) Append(owner *Owner, at tree.Position, head string) Verdict {
@@ -16,28 +17,6 @@ func (t *Table) Append(owner *Owner, at tree.Position, head string) Verdict {
 	}
 	_, verdict := t.acquire(owner, at, e, own, Reserved, 0)
 	return verdict
-}
-
-// placedAppends returns a tree's appends to the logs whose lengths it has locked, by the head or by a prefix above that. Those locks
-// must outlast its lease. Whoever changes a key after a lapse comes later than the tree, but an append that was let in then would
-// be numbered before the tree's own. Changes to a balance have no such order.
-func (t *Table) placedAppends(owner *Owner) (placed []*Hold) {
-	if !rule.AppendsKeepLocks.In(t.Format) {
-		return nil
-	}
-	for _, h := range owner.holds {
-		if h.modes&Reserved == 0 || h.entry.base(h).IsBalance() {
-			continue
-		}
-		locked := h.modes&Shared != 0
-		for above := range t.neighbours(h.entry) {
-			locked = locked || owner.Has(above.Target)
-		}
-		if locked {
-			placed = append(placed, h)
-		}
-	}
-	return placed
 }
 
 // isLog is false if a first state, or a format that had no logs, has left something in the way of the next entries.

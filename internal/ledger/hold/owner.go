@@ -179,6 +179,7 @@ func (t *Table) setModes(h *Hold, modes Mode) {
 	e.shared += modes.count(Shared) - h.modes.count(Shared)
 	e.exclusive += modes.count(Exclusive) - h.modes.count(Exclusive)
 	e.reserved += modes.count(Reserved) - h.modes.count(Reserved)
+	e.countAppend(h.owner, modes.count(Reserved)-h.modes.count(Reserved))
 	h.owner.Account.count(h.kind, -1)
 	h.modes, h.kind = modes, e.kind(modes)
 	h.owner.Account.count(h.kind, 1)

@@ -84,17 +84,19 @@ func (t *Table) Keep(w *Waiter) {
 	if w.ForFunds || w.outdated || w.Mode == Exclusive && e.committed.IsBalance() || t.capped(w.Owner, e, own, w.Mode) {
 		return
 	}
-	if own == nil {
-		own = t.attach(w.Owner, e, t.TimeMs)
-	}
-	t.setModes(own, own.modes|w.Mode)
+	t.give(w.Owner, e, own, w.Mode)
 }
 
 // InTheWayOf returns the first hold by which a blocker keeps a waiter back.
-func (o *Owner) InTheWayOf(w *Waiter) *Hold {
-	return o.holds[slices.IndexFunc(o.holds, func(h *Hold) bool {
-		return h.entry.overlaps(w.entry.Target) && h.modes&w.Mode.conflicts() != 0
+func (t *Table) InTheWayOf(blocker *Owner, w *Waiter) *Hold {
+	return blocker.holds[slices.IndexFunc(blocker.holds, func(h *Hold) bool {
+		return h.entry.overlaps(w.entry.Target) && t.keepsBack(h, w)
 	})]
+}
+
+// keepsBack is for another tree's hold on the waiter's target, or on one that overlaps that.
+func (t *Table) keepsBack(h *Hold, w *Waiter) bool {
+	return h.modes&w.Mode.conflicts() != 0 || h.owner.Root != w.Owner.Root && t.WaitsForTurn(w)
 }
 
 // blockerWork is what sorting and judging one blocker counts for.
@@ -104,12 +106,12 @@ const blockerWork = 8
 func (t *Table) Blockers(w *Waiter) []*Owner {
 	var blockers []*Owner
 	for _, e := range append(slices.Collect(t.neighbours(w.entry)), w.entry) {
-		if e.othersModes(w.Owner.find(e.Target))&w.Mode.conflicts() == 0 {
+		if e.othersModes(w.Owner.find(e.Target))&w.Mode.conflicts() == 0 && (e != w.entry || !t.WaitsForTurn(w)) {
 			continue
 		}
 		t.Work += blockerWork * len(e.holders)
 		for _, h := range e.holders {
-			if h.owner != w.Owner && h.modes&w.Mode.conflicts() != 0 {
+			if h.owner != w.Owner && t.keepsBack(h, w) {
 				blockers = append(blockers, h.owner)
 			}
 		}

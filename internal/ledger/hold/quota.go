@@ -1,5 +1,7 @@
 package hold
 
+import "harbourline.example/calltree/internal/protocol/rule"
+
 // The trees of one root share a cap on each resource, which bounds what that root can strand by going missing. Anyone may
 // use all of a cap, since one legal call may need that much. Others must not be shut out meanwhile, so while one account
 // has taken a large part of a cap, a small reserve beyond it is open to the accounts that hold little.
@@ -36,6 +38,8 @@ type Payer struct{ Ledger, Member string }
 type Quota struct {
 	used     Amounts
 	accounts map[Payer]*Account
+	// turns counts the logs at which the root has appends. Each keeps other roots out, and so takes the room of one lock.
+	turns int
 }
 
 // Account is one payer's part of a quota.
@@ -75,7 +79,12 @@ func (a *Account) Charge(r Resource, amount int) {
 }
 
 // HasRoom reports whether any account may take so much more of a resource.
-func (q *Quota) HasRoom(r Resource, more int, caps Amounts) bool { return q.used[r]+more <= caps[r] }
+func (q *Quota) HasRoom(r Resource, more int, caps Amounts) bool {
+	if r == Locks {
+		more += q.turns
+	}
+	return q.used[r]+more <= caps[r]
+}
 
 // Fits reports whether the account may take more of a resource.
 func (a *Account) Fits(r Resource, more int, caps Amounts) bool {
@@ -104,9 +113,20 @@ func (a *Account) count(kind Kind, holds int) {
 	}
 }
 
+func (a *Account) countTurns(change int) {
+	if a != nil {
+		a.quota.turns += change
+	}
+}
+
 func (t *Table) capped(owner *Owner, e *entry, own *Hold, mode Mode) bool {
 	if owner.Account == nil || mode == Shared || own != nil && own.kind != SharedLock {
 		return false
 	}
-	return !owner.Account.Fits(e.kind(mode).resource(), 1, t.Caps)
+	caps := t.Caps
+	if rule.RootsTakeTurnsAtLogs.In(t.Format) {
+		caps[Locks] -= owner.Account.quota.turns
+	}
+	beginsTurn := t.goesByTurns(e, mode) && e.appends[owner.Root] == 0
+	return beginsTurn && !owner.Account.Fits(Locks, 1, caps) || !owner.Account.Fits(e.kind(mode).resource(), 1, caps)
 }

@@ -95,6 +95,8 @@ type entry struct {
 	stirred, indexed            bool
 	// The sums of the holders' lowest and highest running sums.
 	low, high int64
+	// appends counts a log's reservations by their roots.
+	appends map[string]int32
 	// lines is nil if nobody waits.
 	lines       *lines
 	firstHolder [1]*Hold
@@ -232,15 +234,23 @@ func (t *Table) acquireFor(u use, owner *Owner, at tree.Position, e *entry, own 
 }
 
 func (t *Table) grant(owner *Owner, at tree.Position, e *entry, own *Hold, mode Mode, u use) *Hold {
-	if own == nil {
-		own = t.attach(owner, e, t.TimeMs)
-	}
-	t.setModes(own, own.modes|mode)
+	own = t.give(owner, e, own, mode)
 	own.touch(at.Step, u)
 	if owner.scanned && u.mode != Shared && rule.TouchesAreExact.In(t.Format) {
 		own.noteEdit(at.Step)
 	}
 	t.count(len(own.touches) / touchesPerWork)
+	return own
+}
+
+// give adds a mode to a tree's hold, which may be nil so far.
+func (t *Table) give(owner *Owner, e *entry, own *Hold, mode Mode) *Hold {
+	if own == nil {
+		own = t.attach(owner, e, t.TimeMs)
+	}
+	had := own.modes
+	t.setModes(own, had|mode)
+	t.shareTurn(owner, e, mode&^had)
 	return own
 }
 
@@ -262,6 +272,11 @@ func (t *Table) judge(owner *Owner, e *entry, own *Hold, mode Mode, amount int64
 }
 
 func (t *Table) blocked(owner *Owner, e *entry, own *Hold, mode Mode) bool {
+	return t.lockedOut(owner, e, own, mode) || t.goesByTurns(e, mode) && e.outOfTurn(owner, own)
+}
+
+// lockedOut reports whether a tree is kept back by a mode that conflicts, on the entry or on one that overlaps it.
+func (t *Table) lockedOut(owner *Owner, e *entry, own *Hold, mode Mode) bool {
 	if e.blocks(owner, own, mode) {
 		return true
 	}
@@ -379,13 +394,12 @@ func (t *Table) apply(h *Hold) {
 	t.shed(h.owner, e)
 }
 
-// EndLease drops a tree's shared holds, and reports whether it had any. Its other holds wait for the decision, however late, and so
-// does its lock on a log in which it has read the place of its own entry.
+// EndLease drops a tree's shared holds, and reports whether it had any. Its other holds wait for the decision, however late.
 func (t *Table) EndLease(owner *Owner) (lapsed bool) {
 	if owner.Private || !slices.ContainsFunc(owner.holds, func(h *Hold) bool { return h.modes&Shared != 0 }) {
 		return false
 	}
-	holds, placed := owner.holds, t.placedAppends(owner)
+	holds := owner.holds
 	owner.holds, owner.index = nil, nil
 	for _, h := range holds {
 		if h.modes == Shared {
@@ -397,9 +411,6 @@ func (t *Table) EndLease(owner *Owner) (lapsed bool) {
 			t.setModes(h, h.modes&^Shared)
 			t.changed(h.entry)
 		}
-	}
-	for _, h := range placed {
-		t.setModes(h, h.modes|Shared)
 	}
 	return true
 }

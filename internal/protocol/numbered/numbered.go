@@ -33,6 +33,9 @@ const (
 // Head returns the key that has a log's length.
 func Head(name string) string { return name + mark }
 
+// IsHead reports whether a key is one that Head returns.
+func IsHead(key string) bool { return strings.HasSuffix(key, mark) }
+
 // Entry returns the key of an entry.
 func Entry(head string, number int64) string { return fmt.Sprintf("%s/%0*d", head, digits, number) }
 

@@ -9,8 +9,8 @@ const CrowdsRetryLast Rule = 8
 // ReadersWait ends Forecasts. No tree runs on another's uncommitted write, and one that has done so in format 7 is refused.
 const ReadersWait Rule = 8
 
-// AppendsKeepLocks has a log stay locked after the lease of a tree that has both read it and appended to it.
-const AppendsKeepLocks Rule = 8
-
 // DryLogsFresh has a dry run's append judge a log by its present length, and not by one that it has read before.
 const DryLogsFresh Rule = 8
+
+// RootsTakeTurnsAtLogs lets appends to a log go together only if their trees have one root, so that its order is a serial one.
+const RootsTakeTurnsAtLogs Rule = 8

@@ -32,19 +32,6 @@ func (s state) appendEntry(entry string) {
 	s[numbered.Entry(logHead, next)], s[logHead] = entry, string(numbered.HeadValue(next))
 }
 
-// sortLog hides the order of the entries, which is that of applying, and need not be the serial one.
-func (s state) sortLog() state {
-	entries := make([]string, s.logLength())
-	for i := range entries {
-		entries[i] = s[numbered.Entry(logHead, int64(i+1))]
-	}
-	slices.Sort(entries)
-	for i, entry := range entries {
-		s[numbered.Entry(logHead, int64(i+1))] = entry
-	}
-	return s
-}
-
 // appendsLast puts a tree's steps in the order in which they take effect.
 func appendsLast(history []answered) []answered {
 	appends := func(done answered) bool { return done.operation == appendEntry }

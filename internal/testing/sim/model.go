@@ -97,7 +97,7 @@ func (w *world) checkSerializable() {
 		}
 	}
 	for _, n := range w.nodes {
-		if !maps.Equal(models[n].sortLog(), n.state().sortLog()) {
+		if !maps.Equal(models[n], n.state()) {
 			w.violate(Serializable, "%s ends as %v, but in series as %v", n.Name, n.state(), models[n])
 		}
 	}

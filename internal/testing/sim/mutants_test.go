@@ -62,7 +62,7 @@ var twinMutants = []mutant{
 // The seeds of tariffs must catch these. Only `make mutants` plants them.
 var tariffMutants = []mutant{
 	{"a guess is not checked", Serializable, "forecast_format7.go", "case !right:", "case !right && false:"},
-	{"a tree votes on a guess", Serializable, "forecast_format7.go", "len(p.segments) > 0 || p.owner.Guesses()", "len(p.segments) > 0"},
+	{"a tree votes on a guess", Serializable, "forecast_format7.go", "> 0 || p.owner.Guesses()", "> 0"},
 }
 
 // The seeds of settlements must catch these, within rareSeeds.

@@ -1,7 +1,7 @@
 package sim
 
-// RunTariffs simulates one seed of a world in which readers often come behind a waiting writer. Only in format 7 do they run ahead
-// of it, so half of the seeds stay in that, and half of the rest switch from it.
+// RunTariffs simulates one seed of a world in which readers often come behind a waiting writer. Only in format 7 do they run
+// ahead of it, so half of the seeds stay in that, and half of the rest switch from it.
 func RunTariffs(seed uint64) (Tally, error) {
 	if seed%2 == 0 {
 		return run(seed, &world{tariffs: true, mixed: seed%8 == 0, newer: 7})
