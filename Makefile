@@ -105,7 +105,7 @@ $(SDK)/node_modules: $(SDK)/package-lock.json
 
 # Lints and tests the TypeScript SDK, and the explorer in the chromium that is on the PATH.
 test-web: build $(SDK)/node_modules
-	cd $(SDK) && npm run lint && npm test
+	cd $(SDK) && { npm run lint; linted=$$?; npm test && exit $$linted; }
 
 sdk: $(SDK)/node_modules
 	mkdir -p dist

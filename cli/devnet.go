@@ -62,7 +62,7 @@ Other commands find the devnet by themselves. Its subcommands apply faults to it
 	flags.StringVar(&o.scheme, "scheme", genesis.SchemeName(genesis.DefaultScheme), "certificate scheme: bls or ed25519")
 	flags.StringSliceVar(&o.ledgers, "ledgers", nil, "start these empty ledgers instead of the usual ones")
 	flags.StringSliceVar(&o.members, "members", nil, "admit these members, and one named auditor, instead of the usual ones")
-	flags.Uint32Var(&o.format, "format", 0, "found the ledgers in this `format` (default the newest, or the one before with --from)")
+	flags.Uint32Var(&o.format, "format", 0, "found the ledgers in this `format` (default the newest that their binary knows)")
 	flags.StringVar(&o.earlier, "from", "", "start the validators on this `binary` of an earlier release")
 	flags.IntVar(&o.observers, "observers", 0, "how many observers each ledger has, named LEDGER-o0 and so on")
 	flags.BoolVar(&o.direct, "direct", false, "link validators directly, which is faster but rules out faults of the network")

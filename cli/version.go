@@ -3,7 +3,7 @@ package cli
 import "runtime/debug"
 
 // release is also the version of the npm package, and the first heading of the changelog.
-const release = "0.7.0"
+const release = "0.8.0"
 
 // version is the release, with the commit if the binary was built in a checkout.
 func version() string {

@@ -9,7 +9,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/reason"
 )
 
-// founding starts a ledger of format 6 on the release before. Each party has a binary of its own, which the runbook replaces.
+// founding starts a ledger in the format of an earlier release. Each party has a binary of its own, which the runbook replaces.
 var founding = []string{`# At inst01 to inst07
 mkdir bin && ln -s "${EARLIER:-$SHARED/bin/calltree}" bin/calltree
 calltree validator init cash --name "$ME-cash" --ledger cash --peer-address "$PEER" --api-address "$API" --admin-listen "$ADMIN"
@@ -18,7 +18,7 @@ cp cash/public.json "$SHARED/$ME.json"
 calltree member init alice "$SHARED" && cd "$SHARED"
 printf 'name = "n"\nmembers = ["members/alice.json"]\n[[ledger]]\nname = "cash"\n' >plan.toml
 echo "validators = [$(printf '"%s",' inst0?.json)]" >>plan.toml
-[[ -n $EARLIER ]] || echo 'format = 6' >>plan.toml
+[[ -n $EARLIER ]] || echo 'format = 7' >>plan.toml
 calltree genesis assemble plan.toml genesis.pb
 `, `# At inst01 to inst07
 cp "$SHARED/genesis.pb" cash/ && systemctl start calltree@cash
@@ -32,9 +32,9 @@ func TestUpgrading(t *testing.T) {
 	}
 	// Validators rightly warn if this machine's disk is filling.
 	output := regexp.MustCompile(".*"+regexp.QuoteMeta(reason.DiskFilling)+".*\n").ReplaceAllString(runbook.run(), "")
-	want := []string{"every validator is ready for format 7", "has enacted proposal 0"}
+	want := []string{"every validator is ready for format 8", "has enacted proposal 0"}
 	if os.Getenv("EARLIER") != "" {
-		want = append(want, "format 7 waits for inst06-cash, inst07-cash")
+		want = append(want, "format 8 waits for inst06-cash, inst07-cash")
 	}
 	for _, words := range want {
 		if !strings.Contains(output, words) {
@@ -43,8 +43,8 @@ func TestUpgrading(t *testing.T) {
 	}
 	// The notes on CPU and disks are about the machine that runs the test.
 	const notes = `(cash: (no validator or observer ships a backup|short of CPU:|slow disk:).*\n)*`
-	switched := regexp.MustCompile(`FORMAT +LEADS BECAUSE\ncash .* 7 +\S+\n` + notes + `$`)
+	switched := regexp.MustCompile(`FORMAT +LEADS BECAUSE\ncash .* 8 +\S+\n` + notes + `$`)
 	if !switched.MatchString(output) {
-		t.Errorf("health does not show format 7:\n%s", output)
+		t.Errorf("health does not show format 8:\n%s", output)
 	}
 }

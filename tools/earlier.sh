@@ -5,7 +5,7 @@
 #
 # The default is the release before this one.
 set -euo pipefail
-commit=${2:-b4049aa6}
+commit=${2:-356aa418}
 folder=$(realpath "$1")/$commit
 mkdir -p "$folder"
 git -C "$(dirname "$0")/.." archive "$commit" | tar -x -C "$folder"

@@ -235,7 +235,7 @@ def upgrade():
     for ledger in random.sample(list(LEDGERS), len(LEDGERS)):
         eventually(f"{ledger} is healthy", lambda: attempt("health", ledger, "--as", "auditor").returncode == 0)
         govern("format", ledger)
-        say(f"{ledger} is in format 7")
+        say(f"{ledger} has switched")
         for delegate, scope in DELEGATES.items():
             member, name = delegate.split("/")
             run("delegate", "add", name, "--as", member, "--ledger", ledger, "--expires", "2h", *scope)

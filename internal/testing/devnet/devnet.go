@@ -53,7 +53,7 @@ type Config struct {
 	Delay *fault.Fault
 	// Rewinds copies a validator's data at the start and at each kill, which the rewind fault needs.
 	Rewinds bool
-	// Earlier is the binary of an earlier release for the validators to run. With it, a ledger that names no format begins in 4.
+	// Earlier is the binary of an earlier release for the validators to run. A ledger that names no format begins in its newest.
 	Earlier string
 	// Backup, if it has a location, is where each ledger's first observer, or else its last seat, ships its backup.
 	Backup storage.Config

@@ -126,7 +126,9 @@ func (n *Network) foundLedger(ledger Ledger) (founding *wire.LedgerGenesis, err 
 		Format: genesis.Founding(ledger.Format),
 	}
 	if n.config.Earlier != "" && ledger.Format == 0 {
-		founding.Format = limits.Format - 1
+		if founding.Format, err = newestFormatOf(n.config.Earlier); err != nil {
+			return nil, err
+		}
 	}
 	if ledger.State != nil {
 		if founding.StateHash, err = writeState(filepath.Join(n.Dir, stateFile(ledger.Name)), ledger.State); err != nil {

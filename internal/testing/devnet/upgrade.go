@@ -3,6 +3,8 @@ package devnet
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os/exec"
 	"syscall"
 	"time"
 
@@ -65,4 +67,16 @@ func (n *Network) switchFormat(ctx context.Context, ledger string) error {
 			return err
 		}
 	}
+}
+
+// newestFormatOf asks the binary of a release, whose help for the switch names it.
+func newestFormatOf(program string) (format uint32, err error) {
+	help, err := exec.Command(program, "propose", "format", "--help").Output()
+	if err == nil {
+		_, err = fmt.Sscanf(string(help), "Switch a ledger to format %d", &format)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%s does not say which format it knows, so name one: %w", program, err)
+	}
+	return format, nil
 }
