@@ -52,9 +52,15 @@ func (n *node) noteEpoch(handovers []*wire.Certificate) {
 
 // writeEpoch keeps the handovers that lead to the epoch too, since a cut must end that epoch even if no backup reaches it.
 func (cfg Config) writeEpoch(handovers []*wire.Certificate) error {
+	if cfg.EpochFile == "" {
+		return nil
+	}
 	epoch := uint64(len(handovers))
-	noted, err := cfg.notedEpoch()
-	if cfg.EpochFile == "" || noted >= epoch {
+	isRival, err := cfg.forsakeFor(handovers)
+	if err != nil {
+		return err
+	}
+	if noted, err := cfg.notedEpoch(); noted >= epoch && !isRival {
 		return err
 	}
 	if err := cfg.displace(cfg.EpochFile, cfg.handoversFile()); err != nil {

@@ -70,7 +70,7 @@ func (r *recoverer) rebuildWhatIsKept(ctx context.Context) (shown []*wire.Certif
 	if err := r.rebuildToTheEnd(ctx); err != nil {
 		return nil, err
 	}
-	shown = r.handoversToFollow()
+	shown = r.rebuilt.Chain(r.shownHandovers())
 	err := r.keepWithinCuts(ctx, shown)
 	if err == nil && r.rebuilt.Presumed && !r.mayPresume() {
 		r.config.Anticipated = false
@@ -95,16 +95,6 @@ func (r *recoverer) draftCut(ctx context.Context) error {
 		return err
 	}
 	return r.refuseEntered()
-}
-
-// handoversToFollow returns the chain that a new cut extends, once one history has been rebuilt. A cut that has been left out
-// is in it only if one of these validators has entered that, since none goes back to an earlier epoch.
-func (r *recoverer) handoversToFollow() []*wire.Certificate {
-	shown := r.shownHandovers()
-	for _, p := range r.patients {
-		shown = append(shown, p.notedHandovers()...)
-	}
-	return r.rebuilt.Chain(shown)
 }
 
 // rebuildToTheEnd is rebuild, with a last block that is a handover whose certificate is lost.

@@ -19,13 +19,25 @@ const draftAnother = "If the ledger runs, start this validator with an empty fol
 // refuseEntered fails if the epoch after the cut has begun already. To begin it again would give it a second history,
 // and no cut would say so. A new draft must end the latest epoch too, or it would be a rival.
 func (r *recoverer) refuseEntered() error {
+	var givenUp []string
 	for _, p := range r.patients {
-		if err := p.refuseEntered(r.Draft); err != nil {
+		var lost []string
+		if r.Draft.Missing() == 0 || slices.Contains(r.LeftOut, p.noteName()) {
+			lost = r.givesUp(p.notedHandovers())
+		}
+		if err := p.refuseEntered(r.Draft, len(lost) > 0); err != nil {
 			return err
+		}
+		givenUp = append(givenUp, lost...)
+	}
+	if r.Draft.Missing() == 0 { // Nothing has been left out yet.
+		for _, source := range r.Sources {
+			givenUp = append(givenUp, r.givesUp(source.Handovers)...)
 		}
 	}
 	isPast := func(epoch, height uint64, latest *wire.Certificate) bool {
 		return epoch > r.Draft.Epoch && (r.Draft.Missing() > 0 || height > r.Draft.Height) &&
+			!slices.Contains(givenUp, cutBehind(latest)) &&
 			!recovery.IsSuperseded(r.Draft.File.Handovers[:r.Draft.Epoch], latest)
 	}
 	for _, source := range r.Sources {
@@ -42,12 +54,31 @@ func (r *recoverer) refuseEntered() error {
 	return nil
 }
 
-// refuseEntered goes by the notes beside the keys. One that cannot be read stops the validator itself.
-func (p *patient) refuseEntered(draft *cut.Draft) error {
+// givesUp returns the cuts among some handovers that are of another history than the draft, if the operators have chosen one.
+func (r *recoverer) givesUp(handovers []*wire.Certificate) []string {
+	if r.Keep == "" {
+		return nil
+	}
+	return cutLineOf(handovers).lostTo(cutLineOf(r.Draft.File.Handovers))
+}
+
+func (p *patient) noteName() string { return "the note beside the key of " + p.Name }
+
+// refuseEntered goes by the notes beside the keys. One that cannot be read stops the validator itself. The noted epoch does not
+// count if it is of a history that the operators are giving up.
+func (p *patient) refuseEntered(draft *cut.Draft, noteIsGivenUp bool) error {
 	if p.hasEntered(draft) || p.EpochFile == "" {
 		return nil
 	}
-	if noted, _ := p.notedEpoch(); noted > draft.Epoch {
+	forsaken, err := p.forsaken()
+	if err != nil {
+		return err
+	}
+	if slices.Contains(forsaken, cutBehind(cut.Certificate(draft.File))) {
+		return fmt.Errorf("%s has entered this cut before, and has given it up since, as %s says. %s",
+			p.Name, p.forsakenFile(), draftAnother)
+	}
+	if noted, _ := p.notedEpoch(); noted > draft.Epoch && !noteIsGivenUp {
 		return fmt.Errorf("%s has been in a later epoch than the cut ends, as %s says. %s", p.Name, p.EpochFile, draftAnother)
 	}
 	ended, signed, _ := p.signedCut()
@@ -61,7 +92,8 @@ func (p *patient) refuseEntered(draft *cut.Draft) error {
 // hasEntered reports whether its folder is as it left it, and has the cut. The epoch is the last thing that a recovery writes.
 func (p *patient) hasEntered(draft *cut.Draft) bool {
 	noted, _ := p.notedEpoch()
-	return noted > draft.Epoch && !p.mark.Stale() && hasCut(p.handovers, draft)
+	isHalfway := p.isFilledWith(draft) && len(cutLineOf(p.notedHandovers()).lostTo(cutLineOf(draft.File.Handovers))) > 0
+	return noted > draft.Epoch && !p.mark.Stale() && hasCut(p.handovers, draft) && !isHalfway
 }
 
 // isFilledWith reports whether a recovery has given its folder the cut, and was interrupted before it had noted that.

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"harbourline.example/calltree/internal/protocol/cut"
-	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
 )
@@ -48,13 +48,76 @@ func TestTheCutOfAHistoryThatIsLeftOutTakesNoBlockFromTheOneThatIsKept(t *testin
 		if err == nil && found.Height < other.Height {
 			err = fmt.Errorf("the chosen history is cut short at block %d", found.Height)
 		}
-		knownbug.Expect(t, err, "cut short at block")
+		if err != nil {
+			t.Error(err)
+		}
 	})
 	c.watchdog.Reset(patience)
 	c.wantFate(validator.Entering, request, up...)
 	if count := c.countOf(up[1]); count != c.count {
 		t.Errorf("the history that is kept had the count %d, and the cut leaves %d", c.count, count)
 	}
+}
+
+// Every key has entered two cuts of the history that is given up. The operators take turns, and one's folder is still of that one.
+func TestKeysLeaveTheCutsOfAHistoryThatIsGivenUpAndNeverReturn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	c.noteEpochs()
+	up, putBack := c.withImages()
+	up[0].Backup = nil
+	before, last, givenUp := c.count, up[len(up)-1], []*validator.CutRequest{c.byCut(), c.byCut()}
+	c.runCalls(up, 1)
+	var other *cut.Draft
+	for _, request := range givenUp {
+		other = c.wantFate(validator.Entering, validator.Recovery{Cut: request}, up...).Draft
+		c.watchdog.Reset(patience)
+	}
+	survivor, notes := t.TempDir(), map[*seated]string{}
+	c.replaceFolder(survivor, last.Dir)
+	for _, v := range up { // The images have notes of their own.
+		notes[v], v.EpochFile = v.EpochFile, ""
+	}
+	putBack()
+	c.count = before
+	c.changeClient()
+	c.start(up...)
+	for c.add(0); up[0].health().Height <= other.Height; c.add(0) {
+		c.watchdog.Reset(patience)
+	}
+	c.stopTogether(up...)
+	for _, v := range up {
+		v.EpochFile = notes[v]
+	}
+	c.replaceFolder(last.Dir, survivor)
+
+	request := validator.Recovery{Files: c.handIn(up[:3]...)}
+	found, err := c.recover(c.dryRun(request), up[0])
+	if !errors.Is(err, validator.ErrTwoHistories) {
+		t.Fatal("want two histories:", err)
+	}
+	request.Keep, request.Cut = histories(found.Histories).on(c, "the backup of "+up[0].Name), c.byCut()
+	for n, v := range append(slices.Clone(up), up[:3]...) {
+		c.watchdog.Reset(patience)
+		if n == len(up)-1 {
+			c.wantRefused("has been in a later epoch", validator.Recovery{Files: request.Files, Cut: request.Cut}, v)
+		}
+		if n < 3 {
+			c.wantFate(validator.Awaiting, request, v)
+		} else {
+			c.wantFate(validator.Entering, request, v)
+		}
+	}
+	c.wantFate(validator.Intact, request, up...)
+	for _, old := range givenUp {
+		c.wantRefused("has given it up", validator.Recovery{Folders: []string{survivor}, Keep: request.Keep, Cut: old}, up[0])
+	}
+	if count := c.countOf(last); count != c.count {
+		t.Errorf("the history that is kept had the count %d, and the cut leaves %d", c.count, count)
+	}
+	c.watchdog.Reset(patience)
+	c.start(up...)
+	c.ready(up...)
 }
 
 // Machines were put back twice to the block that a cut had kept. A folder has one of their histories, and a longer log the other.

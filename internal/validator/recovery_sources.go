@@ -44,7 +44,7 @@ func (r *recoverer) findSources(ctx context.Context) {
 func (r *recoverer) addLineage(p *patient) {
 	for _, handover := range p.notedHandovers() {
 		r.handovers = append(r.handovers, handover)
-		r.noted = append(r.noted, Evidence{"the note beside the key of " + p.Name, handover})
+		r.noted = append(r.noted, Evidence{p.noteName(), handover})
 	}
 	if p.Lineages == nil {
 		return

@@ -1,12 +1,16 @@
-# A cut that the drafter has entered shortens the history that is kept
+# A cut that the drafter had entered shortened the history that was kept
 
-**Open. Found by** reading, after [a wider case](recover-refuses-its-cut-after-two-restores.md) was fixed.
+**Found by** reading, after [a wider case](recover-refuses-its-cut-after-two-restores.md) was fixed.
 
-**How it shows.** A ledger has two histories, and only one has had a cut. The operators keep the other, and a validator that has entered that cut drafts the new one. It keeps the chosen history only
-up to the height that the earlier cut kept, so its later calls are lost too. `recover` prints that height, and members must accept the new cut as any other.
+**How it showed.** A ledger had two histories, and only one had had a cut. The operators kept the other, and a validator that had entered that cut drafted the new one. It kept the chosen
+history only up to the height that the earlier cut had kept, so its later calls were lost too.
 
-**Cause.** No key goes back to an earlier epoch, so the new cut must follow the earlier one. That has told peers and members that all blocks from its height on are lost for good.
+**Cause.** No key went back to an earlier epoch, so the new cut had to follow the earlier one. That had told peers and members that all blocks from its height on were lost for good.
 
-**What a fix needs.** The new cut would be a rival of the earlier one, and the signers' notes would have to go back an epoch on the operators' word.
+**Fix.** The new cut is a rival of the earlier one, as it always was if no drafter had entered that. What the noted epoch really guards against is that one cut's epoch begins twice. So with
+`--keep`, a key may leave the cuts of another history, and it lists those beside it and never enters them again. Votes and headers name their cut, so nothing that it has signed there counts in
+the new epoch. A validator that catches up into a rival now notes that too, where it used to keep the old note.
 
-**Test.** A part of `TestTheCutOfAHistoryThatIsLeftOutTakesNoBlockFromTheOneThatIsKept` is expected to fail.
+**Cost.** Peers and members that have accepted the earlier cut need a second new one, which supersedes it.
+
+**Tests.** `TestTheCutOfAHistoryThatIsLeftOutTakesNoBlockFromTheOneThatIsKept`, of which a part was expected to fail, and `TestKeysLeaveTheCutsOfAHistoryThatIsGivenUpAndNeverReturn`.

@@ -8,7 +8,7 @@ then kept their blocks only up to the height of the other history's cut, so conf
 
 **Cause.** The draft took its list of handovers before the other history had been left out, so it followed that one's cut and gave up what that had given up.
 
-**Fix.** The chain is chosen once, after one history has been rebuilt. A cut that was left out is still followed if one of the drafter's validators has entered it, since no
-key goes back to an earlier epoch. [That case is open](entered-cut-shortens-chosen-history.md).
+**Fix.** The chain is chosen once, after one history has been rebuilt. A cut that was left out was at first still followed if one of the drafter's validators had entered it.
+[That case was fixed later](entered-cut-shortens-chosen-history.md).
 
 **Test.** `TestTheCutOfAHistoryThatIsLeftOutTakesNoBlockFromTheOneThatIsKept`.
