@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"slices"
 
+	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
@@ -41,17 +43,17 @@ func (r *recoverer) recoverByCut(ctx context.Context, show func(*Findings)) erro
 	} else if err == nil {
 		err = r.takeUpCut(ctx, file)
 	}
-	if err == nil {
+	switch {
+	case err != nil:
+		show(&r.Findings)
+	case r.DryRun || r.Draft.Missing() == 0:
 		err = r.signCut()
+		show(&r.Findings)
+	default:
+		err = durable.WhileLocked(ctx, r.Cut.File, func() error { return r.signInTurn(show) })
 	}
-	show(&r.Findings)
 	if err != nil || r.DryRun {
 		return err
-	}
-	if r.unwritten {
-		if err := cut.Write(r.Cut.File, r.Draft.File); err != nil {
-			return err
-		}
 	}
 	if !slices.ContainsFunc(r.Verdicts, func(v Verdict) bool { return v.Fate == Entering }) || r.rebuilt == nil {
 		return r.concludeAll()
@@ -191,6 +193,29 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 			"whoever drafted it, or draft another, in a new file", r.Height)
 	}
 	return cmp.Or(r.refuseEntered(), r.rebuilt.CheckDraft(r.Draft.Header))
+}
+
+// signInTurn signs the file as it is by now, since other operators may have signed it while the sources were checked. The
+// signatures become part of the ledger's state, so all must enter the cut with the same ones.
+func (r *recoverer) signInTurn(show func(*Findings)) error {
+	file, err := cut.Read(r.Cut.File)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = nil
+	case err != nil:
+	case !bytes.Equal(cut.Certificate(file).Header, cut.Certificate(r.Draft.File).Header):
+		err = fmt.Errorf("somebody has drafted another cut in %s meanwhile: run this again, to check that one", r.Cut.File)
+	default:
+		err = r.openCut(file)
+	}
+	if err == nil {
+		err = r.signCut()
+	}
+	show(&r.Findings)
+	if err != nil || !r.unwritten {
+		return err
+	}
+	return cut.Write(r.Cut.File, r.Draft.File)
 }
 
 // signCut signs with each key that has a seat and may, until there are enough.

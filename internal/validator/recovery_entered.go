@@ -67,6 +67,11 @@ func (p *patient) noteName() string { return "the note beside the key of " + p.N
 // refuseEntered goes by the notes beside the keys. One that cannot be read stops the validator itself. The noted epoch does not
 // count if it is of a history that the operators are giving up.
 func (p *patient) refuseEntered(draft *cut.Draft, noteIsGivenUp bool) error {
+	if own := cutAmong(p.handovers, draft); own != nil && own.Signers != cut.Certificate(draft.File).Signers && draft.Missing() == 0 {
+		return fmt.Errorf("%s has entered this cut with other signatures, since two copies of its file were completed. Validators "+
+			"run together only if they have entered the same copy. Agree on the one that most have. If that is this one, move the "+
+			"validator's data aside, and start it with an empty folder", p.Name)
+	}
 	if p.hasEntered(draft) || p.EpochFile == "" {
 		return nil
 	}
@@ -102,9 +107,16 @@ func (p *patient) isFilledWith(draft *cut.Draft) bool {
 }
 
 func hasCut(handovers []*wire.Certificate, draft *cut.Draft) bool {
-	return slices.ContainsFunc(handovers, func(handover *wire.Certificate) bool {
-		return bytes.Equal(handover.GetHeader(), cut.Certificate(draft.File).GetHeader())
-	})
+	return cutAmong(handovers, draft) != nil
+}
+
+func cutAmong(handovers []*wire.Certificate, draft *cut.Draft) *wire.Certificate {
+	for _, handover := range handovers {
+		if bytes.Equal(handover.GetHeader(), cut.Certificate(draft.File).GetHeader()) {
+			return handover
+		}
+	}
+	return nil
 }
 
 func (p *patient) seatIn(set *wire.ValidatorSet) int { return set.Seat(p.key()) }
