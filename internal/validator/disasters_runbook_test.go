@@ -280,7 +280,11 @@ func (s *series) recoverByTheBook(byCut bool) {
 			s.tell("the operators keep %s, of %+v", request.Keep, found.Histories)
 		case err != nil && strings.Contains(err.Error(), "add a source with a checkpoint from before"):
 			if s.tell("%v", err); !s.isAway {
-				s.t.Skip("the ledger stays stopped, since every state that is left is one that a cut has given up")
+				request.Cut, request.Export, request.AcceptDamage = nil, exportNowhere, true
+				if _, err := s.recover(s.dryRun(request), s.up...); err != nil {
+					s.t.Fatal("the runbook's last resort fails:", err)
+				}
+				s.t.Skip("it must be founded again, since every state that is left is one that a cut has given up")
 			}
 			s.isAway, s.up[0].Backup = false, s.storage(false)
 			request.Keep = ""

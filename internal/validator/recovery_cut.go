@@ -118,12 +118,22 @@ func (r *recoverer) keepWithinCuts(ctx context.Context, shown []*wire.Certificat
 	if !revives || r.config.Settled != nil {
 		return nil
 	}
+	all := r.config.UpTo
 	r.config.UpTo = kept
-	if err := r.rebuild(ctx); err != nil {
-		return fmt.Errorf("an earlier cut has given up the blocks after %d for good, so add a source with a checkpoint from before "+
-			"them, or from after that cut: %w", kept, err)
+	err := r.rebuild(ctx)
+	if err == nil {
+		return nil
 	}
-	return nil
+	if r.Export != nil && r.AcceptDamage { // No peer or member of a new consortium has been told of that cut.
+		r.config.UpTo = all
+		err = r.rebuild(ctx)
+		r.Missing = append(r.Missing, fmt.Sprintf("no source has the state that an earlier cut has kept, so the export has the calls "+
+			"after block %d, which that cut has undone, and none that were made since", kept))
+		return err
+	}
+	return fmt.Errorf("an earlier cut has given up the blocks after %d for good, so add a source with a checkpoint from before "+
+		"them, or from after that cut. If there is none, the consortium must be founded again, from --export with "+
+		"--accept-damage: %w", kept, err)
 }
 
 // mayPresume reports whether a cut may keep last blocks that were signed before they were final, and may have been confirmed.

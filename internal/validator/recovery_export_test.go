@@ -3,8 +3,10 @@ package validator_test
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 
+	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
 )
@@ -39,5 +41,36 @@ func TestAnExportHasEveryBlockThatACutWouldKeepOrIsRefused(t *testing.T) {
 	_, err := validator.Verify(signer.Config, bytes.NewReader(backup), validator.Trial{Scratch: t.TempDir(), Export: exportNowhere})
 	if !errors.Is(err, validator.ErrUndecidedBlock) {
 		t.Error("the check of that file exports it:", err)
+	}
+}
+
+// The folders were put back to before a cut, have made checkpoints past the block that it had kept, and are all that is left.
+func TestAStateThatACutHasGivenUpIsExportedOnlyOnTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up := c.seats[:seven.Quorum]
+	for _, v := range up {
+		v.LogBytes = 0
+	}
+	c.runCalls(up, 1)
+	older := c.takeImages(up...)
+	c.start(up...)
+	c.add(0)
+	c.checkpointed(up...)
+	c.stopTogether(up...)
+	c.watchdog.Reset(patience)
+	givenUp := c.takeImages(up...)
+	older()
+	file := c.wantFate(validator.Entering, validator.Recovery{Cut: c.byCut()}, up...).Draft.File
+	givenUp()
+	c.watchdog.Reset(patience)
+
+	request := validator.Recovery{Evidence: []validator.Evidence{{Holder: "a receipt", Certificate: cut.Certificate(file)}}}
+	request.Export = exportNowhere
+	c.wantRefused("must be founded again", c.dryRun(request), up[0])
+	request.AcceptDamage = true
+	found, err := c.recover(c.dryRun(request), up[0])
+	if err != nil || found.Height < cut.Of(file).Height || !strings.Contains(strings.Join(found.Missing, "\n"), "has undone") {
+		t.Errorf("it has exported block %d, and says %q: %v", found.Height, found.Missing, err)
 	}
 }
