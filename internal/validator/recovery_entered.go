@@ -67,7 +67,8 @@ func (p *patient) noteName() string { return "the note beside the key of " + p.N
 // refuseEntered goes by the notes beside the keys. One that cannot be read stops the validator itself. The noted epoch does not
 // count if it is of a history that the operators are giving up.
 func (p *patient) refuseEntered(draft *cut.Draft, noteIsGivenUp bool) error {
-	if own := cutAmong(p.handovers, draft); own != nil && own.Signers != cut.Certificate(draft.File).Signers && draft.Missing() == 0 {
+	own := cutAmong(p.handovers, draft)
+	if own != nil && own.Signers != cut.Certificate(draft.File).Signers && draft.Missing() == 0 {
 		return fmt.Errorf("%s has entered this cut with other signatures, since two copies of its file were completed. Validators "+
 			"run together only if they have entered the same copy. Agree on the one that most have. If that is this one, move the "+
 			"validator's data aside, and start it with an empty folder", p.Name)

@@ -59,7 +59,7 @@ func TestTheCutOfAHistoryThatIsLeftOutTakesNoBlockFromTheOneThatIsKept(t *testin
 	}
 }
 
-// Every key has entered two cuts of the history that is given up. The operators take turns, and one's folder is still of that one.
+// Every key has entered two cuts of the history that is given up. The operators take turns, and one folder is still of it.
 func TestKeysLeaveTheCutsOfAHistoryThatIsGivenUpAndNeverReturn(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
