@@ -12,13 +12,12 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"harbourline.example/calltree/internal/failover"
+	"harbourline.example/calltree/internal/pgsetup"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/port/connector"
 	"harbourline.example/calltree/port/internal/reply"
@@ -36,7 +35,7 @@ type Database struct {
 }
 
 // queryTimeout bounds a page, and an audit that is not thorough.
-const queryTimeout = failover.QueryTimeout
+const queryTimeout = pgsetup.QueryTimeout
 
 // errAddress stands in for the parser's error, which may quote a password.
 var errAddress = errors.New("the address of the database is neither a URL such as postgres://user@host/name " +
@@ -48,37 +47,18 @@ func Open(address string) (*Database, error) {
 	if err != nil {
 		return nil, errAddress
 	}
-	config.PingTimeout = cmp.Or(config.PingTimeout, failover.PingTimeout)
-	failover.LimitConnecting(config.ConnConfig)
+	config.PingTimeout = cmp.Or(config.PingTimeout, pgsetup.PingTimeout)
+	pgsetup.Prepare(config.ConnConfig)
 	config.ConnConfig.OnNotice = heedNotice
-	config.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
 	db := &Database{searchPath: config.ConnConfig.RuntimeParams["search_path"]}
 	delete(config.ConnConfig.RuntimeParams, "search_path")
 	db.pool, err = pgxpool.NewWithConfig(context.Background(), config)
 	return db, err
 }
 
-// session is a connection or a transaction.
-type session interface {
-	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
-}
-
 // opening returns how to begin a transaction. Each sets the search path itself, since a pooler refuses that in an address.
 func (db *Database) opening(modes string) pgx.TxOptions {
-	query := "begin " + modes
-	if db.searchPath != "" {
-		literal := strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(db.searchPath)
-		query += "; select set_config('search_path', E'" + literal + "', true)"
-	}
-	return pgx.TxOptions{BeginQuery: query}
-}
-
-// commit runs one query as a transaction, and spares it two round trips if there is no search path to set.
-func (db *Database) commit(ctx context.Context, conn *pgxpool.Conn, query func(session) error) error {
-	if db.searchPath == "" {
-		return query(conn)
-	}
-	return pgx.BeginTxFunc(ctx, conn, db.opening(""), func(tx pgx.Tx) error { return query(tx) })
+	return pgsetup.Transaction{Modes: modes, SearchPath: db.searchPath}.Options()
 }
 
 // Close ends the connections.
@@ -116,6 +96,7 @@ func (db *Database) Place(ctx context.Context) ([]byte, error) {
 const (
 	badConnection  = "08"
 	readOnly       = "25006"
+	abandoned      = "25P03"
 	badCredentials = "28"
 	noDatabase     = "3D"
 	notAllowed     = "42501"
@@ -137,7 +118,7 @@ func hasCode(err error, prefixes ...string) bool {
 func isOutage(err error) bool {
 	_, unconnected := errors.AsType[*pgconn.ConnectError](err)
 	return err != nil && !hasCode(err, "") || unconnected ||
-		hasCode(err, badConnection, readOnly, noDatabase, diskFull, tooManyClients, shutDown, badSystem)
+		hasCode(err, badConnection, readOnly, abandoned, noDatabase, diskFull, tooManyClients, shutDown, badSystem)
 }
 
 func (db *Database) unreachable(err error) error {
@@ -166,44 +147,6 @@ func (db *Database) Carry(ctx context.Context, page connector.Page) ([]port.Answ
 		return nil, db.unreachable(err)
 	}
 	return nil, err
-}
-
-// carried is a row that calltree_carry returns.
-type carried struct {
-	Reply   reply.Reply
-	Failure *string
-	Started time.Time
-	Page    int64
-}
-
-func (db *Database) carry(ctx context.Context, place []byte, orders []port.Order, carefully bool) ([]carried, error) {
-	verbs, ids, terms := make([]string, len(orders)), make([][16]byte, len(orders)), make([][]byte, len(orders))
-	for i, order := range orders {
-		verbs[i], ids[i], terms[i] = order.Verb.String(), order.ID, append([]byte{}, order.Terms...) // Nil would be null.
-	}
-	conn, err := db.pool.Acquire(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Release()
-	found, warnings := db.watch.begin(), conn.Conn().PgConn().CustomData()
-	delete(warnings, unreplicated)
-	var all []carried
-	err = db.commit(ctx, conn, func(s session) error {
-		rows, err := s.Query(ctx, "select * from calltree_carry($1, $2, $3, $4, $5)", place, verbs, ids, terms, carefully)
-		if err == nil {
-			all, err = pgx.CollectRows(rows, pgx.RowToStructByPos[carried]) // Outside a transaction, this waits for the commit.
-		}
-		return err
-	})
-	if err != nil || len(all) == 0 {
-		return nil, err
-	}
-	found(mark{all[0].Started, all[0].Page}, 1)
-	if warning, warned := warnings[unreplicated]; warned {
-		return nil, fmt.Errorf("the synchronous standby may lack the commit: %v", warning)
-	}
-	return all, nil
 }
 
 // answersIn also returns one of the errors that the bank's functions have raised.

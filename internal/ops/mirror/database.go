@@ -8,12 +8,12 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"harbourline.example/calltree/internal/pgsetup"
 )
 
 //go:embed schema.sql
@@ -25,9 +25,6 @@ const layout = 2
 
 // errUnsuitable marks a database that cannot have this mirror.
 var errUnsuitable = errors.New("the database cannot be used")
-
-// errOvertaken means that the tables are not as a mirror has left them, so that it must load them again.
-var errOvertaken = errors.New("another mirror has written to this schema")
 
 // database is one mirror's connection. Its statements are in a transaction from begin to commit.
 // It runs one script in the background while the next is prepared, so a script's failure is returned by a later call.
@@ -45,6 +42,13 @@ type database struct {
 	next          script
 	inTransaction bool
 
+	// grace is how long another mirror may leave a statement unfinished.
+	grace time.Duration
+	// These are set once a transaction has committed, and once another mirror's has been ended.
+	committed, evicted bool
+
+	// using is held while a statement of a script, or any other in its transaction, may be on the connection.
+	using   sync.Mutex
 	running sync.WaitGroup
 	failure error
 }
@@ -56,7 +60,13 @@ func (d *database) send(ctx context.Context) error {
 	}
 	sent := d.next
 	d.next = nil
-	d.running.Go(func() { d.failure = sent.run(ctx, link{d.conn.PgConn(), d.patience.limit(time.Now())}) })
+	ends := !d.inTransaction
+	d.running.Go(func() {
+		d.using.Lock()
+		defer d.using.Unlock()
+		d.failure = sent.run(ctx, link{d.conn.PgConn(), d.patience.limit(time.Now())})
+		d.committed = d.committed || ends && d.failure == nil
+	})
 	return nil
 }
 
@@ -66,22 +76,18 @@ func (d *database) wait() error {
 	return d.failure
 }
 
-// opening begins every transaction. Nothing is set for the session, which a pooler may share, or change at each commit.
-// The server ends a transaction whose client has vanished within a minute.
-func (d *database) opening() []string {
-	return []string{
-		"BEGIN ISOLATION LEVEL READ COMMITTED", "SET LOCAL search_path = " + pgx.Identifier{d.schema}.Sanitize(),
-		"SET LOCAL tcp_keepalives_idle = 20", "SET LOCAL tcp_keepalives_interval = 10", "SET LOCAL tcp_keepalives_count = 3",
-		// Planning for the values at hand would go through every element of every array.
-		"SET LOCAL plan_cache_mode = force_generic_plan",
+// transaction describes every one. The mirror gives a statement up just before the server does, and so learns patience.
+func (d *database) transaction() pgsetup.Transaction {
+	return pgsetup.Transaction{
+		Modes: "ISOLATION LEVEL READ COMMITTED", SearchPath: pgx.Identifier{d.schema}.Sanitize(),
+		Statement: d.patience.limit(time.Now()) + time.Second,
 	}
 }
 
 // transact is for what comes before the scripts.
 func (d *database) transact(ctx context.Context, do func(context.Context, pgx.Tx) error) error {
-	options := pgx.TxOptions{BeginQuery: strings.Join(d.opening(), ";")}
 	return within(ctx, d.patience.limit(time.Now()), func(ctx context.Context) error {
-		return pgx.BeginTxFunc(ctx, d.conn, options, func(tx pgx.Tx) error { return do(ctx, tx) })
+		return pgx.BeginTxFunc(ctx, d.conn, d.transaction().Options(), func(tx pgx.Tx) error { return do(ctx, tx) })
 	})
 }
 
@@ -140,37 +146,6 @@ func (d *database) load(ctx context.Context, consortium, member string) (*sieve,
 		return nil, fmt.Errorf("%w: its table mirror is damaged", errUnsuitable)
 	}
 	return saved, nil
-}
-
-// awaitRest returns once no other mirror has committed for a while.
-func (d *database) awaitRest(ctx context.Context) error {
-	for since := time.Now(); time.Since(since) < takeOverAfter; sleep(ctx, retryAfter) {
-		last := d.turn
-		err := d.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
-			return tx.QueryRow(ctx, "SELECT turn FROM mirror").Scan(&d.turn)
-		})
-		if err != nil {
-			return err
-		}
-		if d.turn != last {
-			since = time.Now()
-		}
-	}
-	return nil
-}
-
-// begin locks out every other mirror until the commit, and fails unless the tables are as this one has loaded or left them.
-func (d *database) begin() {
-	if d.inTransaction {
-		return
-	}
-	for _, sql := range d.opening() {
-		d.next.add(sql)
-	}
-	last := d.turn
-	d.turn, d.inTransaction = rand.Int64(), true
-	d.next.add("UPDATE mirror SET turn = $2 WHERE turn = $1", fields{}.bigint(last).bigint(d.turn).parameters()...)
-	d.next[len(d.next)-1].ifNoRow = errOvertaken
 }
 
 // commit saves the sieve together with all that it has let through.
@@ -250,6 +225,8 @@ func (d *database) undo(ctx context.Context, ledger string, height uint64) (map[
 		WHERE NOT EXISTS (SELECT FROM parts WHERE deal = lost.deal AND ledger = $1) ON CONFLICT DO NOTHING`, ledger, height)
 	batch.Queue("DELETE FROM lacking l WHERE NOT EXISTS (SELECT FROM parts WHERE deal = l.deal)")
 	d.hasLacked = true
+	d.using.Lock()
+	defer d.using.Unlock()
 	send := func(ctx context.Context) error { return d.conn.SendBatch(ctx, &batch).Close() }
 	return sums, within(ctx, d.patience.limit(time.Now()), send)
 }

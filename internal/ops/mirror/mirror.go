@@ -21,7 +21,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/internal/failover"
+	"harbourline.example/calltree/internal/pgsetup"
 )
 
 const (
@@ -31,8 +31,6 @@ const (
 	gapForPart = 20 * time.Microsecond
 	longestGap = 150 * time.Millisecond
 	retryAfter = time.Second
-	// A mirror that another has overtaken tries again once that one has saved nothing for this long.
-	takeOverAfter = 3 * time.Second
 	// A ledger is read at most this far ahead of the tables.
 	aheadBlocks, aheadDeals = 500, 10_000
 )
@@ -70,23 +68,20 @@ type Config struct {
 // Run mirrors until the context ends, or something fails that waiting cannot put right.
 func Run(ctx context.Context, config Config) error {
 	connection := config.Postgres.Copy()
-	connection.RuntimeParams["client_encoding"] = "UTF8"
-	if connection.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement { // A pooler may not keep statements that have names.
-		connection.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
-	}
-	failover.LimitConnecting(connection)
+	pgsetup.Prepare(connection)
 	var last error
 	var waiting patience
-	careful := false
+	careful, grace := false, pgsetup.AbandonedAfter
 	for connected := false; ; {
 		p := &pass{Config: config, spare: errors.Is(last, errOvertaken), db: database{schema: config.Schema, careful: careful}}
-		p.db.patience = waiting
+		p.db.patience, p.db.grace = waiting, grace
 		conn, err := pgx.ConnectConfig(ctx, connection)
 		if err == nil {
 			p.db.conn = conn
 			connected, err = true, p.run(ctx)
 			_ = conn.Close(ctx) // Whatever was not committed is dropped either way.
 		}
+		grace = p.db.nextGrace()
 		if errors.Is(err, errSilent) {
 			waiting = waiting.after(time.Now())
 		}
@@ -145,6 +140,8 @@ type pass struct {
 	unsaved, level bool
 	// These are set once the user has been told that some deals are left out, and that the mirror is up to date.
 	leavesOut, saidLevel bool
+	// heard is when a ledger last gave a block, a listing or word of a cut.
+	heard time.Time
 }
 
 func (p *pass) run(ctx context.Context) error {
@@ -155,6 +152,7 @@ func (p *pass) run(ctx context.Context) error {
 	if err := p.open(ctx); err != nil {
 		return err
 	}
+	p.readers.Go(func() { p.db.keepAlive(ctx) })
 	for ctx.Err() == nil {
 		began := time.Now()
 		if err := p.step(ctx); err != nil || p.level && p.Once {
@@ -206,6 +204,9 @@ func (p *pass) step(ctx context.Context) error {
 			return err
 		}
 		caughtUp = caughtUp && p.sieve.Lanes[ledger].caughtUp
+	}
+	if p.db.inTransaction && time.Since(p.heard) > cutOffAfter {
+		return errCutOff
 	}
 	if !p.unsaved {
 		return p.db.wait()
@@ -259,7 +260,7 @@ func (p *pass) take(ctx context.Context, ledger string) error {
 			l.aim(block.At.Height)
 		}
 		p.sieve.add(ledger, block)
-		p.unsaved = true
+		p.unsaved, p.heard = true, time.Now()
 	}
 	if err == nil {
 		return nil
@@ -284,6 +285,7 @@ func (p *pass) undo(ctx context.Context, ledger string, from client.Cursor) erro
 	p.db.forgetState(ledger)
 	undone, err := p.db.undo(ctx, ledger, from.Height)
 	if err == nil {
+		p.heard = time.Now()
 		p.sieve.markLost(ledger, from.Height)
 		p.sieve.Lanes[ledger].rewind(from, undone)
 	}
@@ -312,7 +314,7 @@ func (p *pass) list(ctx context.Context, ledger string, l *lane) error {
 		}
 		all += keys
 	}
-	l.Listed = true
+	l.Listed, p.heard = true, time.Now()
 	p.Note("Listed %d keys of %s.", all, ledger)
 	return nil
 }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"harbourline.example/calltree/internal/failover"
+	"harbourline.example/calltree/internal/pgsetup"
 )
 
 // errSilent ends a connection. The next goes to whichever server has taken over.
@@ -23,9 +23,9 @@ type patience struct {
 
 func (p patience) limit(now time.Time) time.Duration {
 	if now.Sub(p.latest) > silenceLasts {
-		return failover.QueryTimeout
+		return pgsetup.QueryTimeout
 	}
-	return failover.QueryTimeout << p.silences
+	return pgsetup.QueryTimeout << p.silences
 }
 
 // after returns the patience that follows a silence.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/internal/failover"
+	"harbourline.example/calltree/internal/pgsetup"
 )
 
 func TestASlowStatementGetsItsTimeAndAnOldSilenceIsForgotten(t *testing.T) {
@@ -15,7 +15,7 @@ func TestASlowStatementGetsItsTimeAndAnOldSilenceIsForgotten(t *testing.T) {
 		doubled int
 	}{{0, 0}, {0, 1}, {time.Hour, 2}, {2 * silenceLasts, 0}, {0, 1}} {
 		now = now.Add(step.later)
-		if got := p.limit(now); got != failover.QueryTimeout<<step.doubled {
+		if got := p.limit(now); got != pgsetup.QueryTimeout<<step.doubled {
 			t.Errorf("the limit is %v, and should have doubled %d times", got, step.doubled)
 		}
 		p = p.after(now)

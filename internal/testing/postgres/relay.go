@@ -10,8 +10,24 @@ import (
 	"testing"
 )
 
+const relayBytes = 1 << 16
+
 // Relay passes connections on to a server. Those from before a call of silence then carry nothing, and stay open.
 func Relay(t testing.TB, address string) (through string, silence func()) {
+	t.Helper()
+	var age atomic.Int64
+	return relay(t, address, func(near, far net.Conn) {
+		born := age.Load()
+		go func() { _, _ = io.Copy(near, far) }()
+		buffer := make([]byte, relayBytes)
+		for n, err := near.Read(buffer); err == nil && age.Load() == born; n, err = near.Read(buffer) {
+			_, _ = far.Write(buffer[:n])
+		}
+	}), func() { age.Add(1) }
+}
+
+// relay returns another address for a server. Each connection to that is joined to one to the server, and both end with the test.
+func relay(t testing.TB, address string, join func(near, far net.Conn)) string {
 	t.Helper()
 	to, err := url.Parse(address)
 	if err != nil {
@@ -22,7 +38,6 @@ func Relay(t testing.TB, address string) (through string, silence func()) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
-	var age atomic.Int64
 	go func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
 			far, err := net.Dial("tcp", to.Host)
@@ -30,16 +45,9 @@ func Relay(t testing.TB, address string) (through string, silence func()) {
 				near.Close()
 				continue
 			}
-			born := age.Load()
 			context.AfterFunc(t.Context(), func() { near.Close(); far.Close() })
-			go func() { _, _ = io.Copy(near, far) }()
-			go func() {
-				buffer := make([]byte, 1<<16)
-				for n, err := near.Read(buffer); err == nil && age.Load() == born; n, err = near.Read(buffer) {
-					_, _ = far.Write(buffer[:n])
-				}
-			}()
+			go join(near, far)
 		}
 	}()
-	return strings.Replace(address, to.Host, listener.Addr().String(), 1), func() { age.Add(1) }
+	return strings.Replace(address, to.Host, listener.Addr().String(), 1)
 }
