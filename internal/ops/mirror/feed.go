@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/identity"
@@ -15,17 +16,21 @@ import (
 type feed struct {
 	// prefixes are those that the key may read. They are set before the first block is added.
 	prefixes []string
+	// named is set once the user has been told of its silence.
+	named bool
 
 	mu     sync.Mutex
 	blocks []*client.ChangedBlock
 	deals  int
+	// latest is when a block was last offered, or the reading began.
+	latest time.Time
 	// err is why no more will come.
 	err error
 }
 
 // follow begins to read a ledger. It waits by itself for a cut to be accepted, so that the other ledgers go on meanwhile.
 func (p *pass) follow(ctx context.Context, ledger string, from client.Cursor) *feed {
-	f := new(feed)
+	f := &feed{latest: time.Now()}
 	span := client.ChangeRange{From: from, Follow: true, Streams: true, ObserverAlone: slices.Contains(p.Alone, ledger)}
 	scoped := false
 	read := func() error {
@@ -82,11 +87,22 @@ func (p *pass) prefixes(ctx context.Context, ledger string) ([]string, error) {
 func (f *feed) add(block *client.ChangedBlock) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.latest = time.Now()
 	if len(f.blocks) >= aheadBlocks || f.deals >= aheadDeals {
 		return false
 	}
 	f.blocks, f.deals = append(f.blocks, block), f.deals+len(block.Deals)
 	return true
+}
+
+// silence is how long the mirror has been waiting for a block.
+func (f *feed) silence() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.blocks) > 0 {
+		return 0
+	}
+	return time.Since(f.latest)
 }
 
 func (f *feed) take() ([]*client.ChangedBlock, error) {

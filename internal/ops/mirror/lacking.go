@@ -48,7 +48,7 @@ func (s *sieve) lackAt(ledger, peer string, sent bool, batch uint64) (lack, bool
 		return found, !s.partial
 	}
 	own := l.Counts[peer]
-	found.Level = !own.Levelling && !own.Expelled && !s.Lanes[peer].Counts[ledger].Expelled
+	found.Level = !l.gone && !own.Levelling && !own.Expelled && !s.Lanes[peer].Counts[ledger].Expelled
 	return found, l.Reached[found.End] < batch
 }
 

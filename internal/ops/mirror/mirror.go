@@ -142,6 +142,8 @@ type pass struct {
 	leavesOut, saidLevel bool
 	// heard is when a ledger last gave a block, a listing or word of a cut.
 	heard time.Time
+	// looked is when silent ledgers were last looked for.
+	looked time.Time
 }
 
 func (p *pass) run(ctx context.Context) error {
@@ -198,12 +200,15 @@ func (p *pass) open(ctx context.Context) (err error) {
 
 // step takes what has been read, and commits if the tables are then whole.
 func (p *pass) step(ctx context.Context) error {
-	caughtUp := true
 	for _, ledger := range p.Ledgers() {
 		if err := p.take(ctx, ledger); err != nil {
 			return err
 		}
-		caughtUp = caughtUp && p.sieve.Lanes[ledger].caughtUp
+	}
+	p.heedSilence(ctx)
+	caughtUp := true
+	for _, l := range p.sieve.Lanes {
+		caughtUp = caughtUp && (l.caughtUp || l.gone)
 	}
 	if p.db.inTransaction && time.Since(p.heard) > cutOffAfter {
 		return errCutOff

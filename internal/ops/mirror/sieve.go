@@ -58,6 +58,8 @@ type lane struct {
 	// atTarget has the counts of that block, or of a later one.
 	atTarget map[string]count
 	caughtUp bool
+	// gone is set while the ledger gives no blocks, if all the others have expelled it.
+	gone bool
 	// unposted are the balances that have come with no deal, since the last sifting.
 	unposted map[string]client.BalanceChange
 }
@@ -111,7 +113,7 @@ func (s *sieve) add(ledger string, block *client.ChangedBlock) {
 	if block.At.Cursor.Cuts > l.Cursor.Cuts {
 		l.Listed, l.Unsure, l.target, l.atTarget = false, true, 0, nil // The target may be a height that was lost.
 	}
-	l.Cursor, l.Time, l.caughtUp = block.At.Cursor, block.At.Time, block.CaughtUp
+	l.Cursor, l.Time, l.caughtUp, l.gone = block.At.Cursor, block.At.Time, block.CaughtUp, false
 	l.Listed = l.Listed && block.ListAgain == ""
 	counts, sent := make(map[string]count, len(block.Streams)), map[string]batches{}
 	var holders []string
@@ -164,7 +166,7 @@ func put[K comparable, V any](m *map[K]V, key K, value V) {
 // arrived reports whether a peer has been read past one of a root's batches, or need not be.
 func (s *sieve) arrived(root, peer string, batch uint64) bool {
 	to := s.Lanes[peer]
-	if to == nil {
+	if to == nil || to.gone {
 		return true
 	}
 	from := to.Counts[root]
@@ -174,7 +176,7 @@ func (s *sieve) arrived(root, peer string, batch uint64) bool {
 // departed is arrived for the root's end.
 func (s *sieve) departed(root, peer string, batch uint64) bool {
 	from := s.Lanes[root]
-	return from == nil || from.Counts[peer].Sent >= batch || s.Lanes[peer].Counts[root].Expelled
+	return from == nil || from.gone || from.Counts[peer].Sent >= batch || s.Lanes[peer].Counts[root].Expelled
 }
 
 // onItsWay returns the first of a root's sendings that has a batch for a peer between two numbers, or nil.
@@ -362,7 +364,7 @@ func (l *lane) aim(height uint64) { l.target, l.atTarget = max(l.target, height)
 func (s *sieve) whole() bool {
 	reached, aiming := true, false
 	for name, l := range s.Lanes {
-		reached, aiming = s.reaches(name) && l.Listed && reached, aiming || l.target > 0
+		reached, aiming = s.reaches(name) && (l.Listed || l.gone) && reached, aiming || l.target > 0
 	}
 	if !reached {
 		return false
