@@ -15,8 +15,14 @@ import (
 
 const mechanismEdDSA = 0x1057 // CKM_EDDSA
 
-// login opens the first token, once. A p11.Session may be used from many goroutines.
-var login = sync.OnceValues(func() (p11.Session, error) {
+// token holds the one session that all keys share. A p11.Session may be used from many goroutines.
+var token struct {
+	sync.Mutex
+	session p11.Session
+}
+
+// login opens the first token.
+func login() (p11.Session, error) {
 	module, err := p11.OpenModule(os.Getenv("PKCS11_MODULE"))
 	if err != nil {
 		return nil, err
@@ -29,19 +35,36 @@ var login = sync.OnceValues(func() (p11.Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	return session, session.Login(os.Getenv("PKCS11_PIN"))
-})
+	err = session.Login(os.Getenv("PKCS11_PIN"))
+	if err != nil && !errors.Is(err, pkcs11.Error(pkcs11.CKR_USER_ALREADY_LOGGED_IN)) {
+		return nil, errors.Join(err, session.Close())
+	}
+	return session, nil
+}
 
 type tokenKey struct {
 	private p11.Object
 	public  ed25519.PublicKey
 }
 
-func openKey(label string) (crypto.Signer, error) {
-	session, err := login()
-	if err != nil {
+// openKey is called again when a key has failed to sign. The token may have restarted and forgotten the session, so it tries a
+// new one.
+func openKey(label string) (_ crypto.Signer, err error) {
+	token.Lock()
+	defer token.Unlock()
+	if token.session != nil {
+		if key, err := findKey(token.session, label); err == nil {
+			return key, nil
+		}
+		_ = token.session.Close() // The token may not know it.
+	}
+	if token.session, err = login(); err != nil {
 		return nil, err
 	}
+	return findKey(token.session, label)
+}
+
+func findKey(session p11.Session, label string) (crypto.Signer, error) {
 	find := func(class uint) (p11.Object, error) {
 		return session.FindObject([]*pkcs11.Attribute{
 			pkcs11.NewAttribute(pkcs11.CKA_CLASS, class), pkcs11.NewAttribute(pkcs11.CKA_LABEL, label),

@@ -29,6 +29,12 @@ func TestAKeyInSoftHSMSignsUntilItIsDestroyed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if err := token.session.Close(); err != nil { // As when the token restarts.
+		t.Fatal(err)
+	}
+	if key, err = openKey("node"); err != nil {
+		t.Fatal(err)
+	}
 	message := []byte("a block")
 	signature, err := key.Sign(nil, message, crypto.Hash(0))
 	if err != nil || !ed25519.Verify(key.Public().(ed25519.PublicKey), message, signature) {

@@ -3,6 +3,7 @@ package config
 import (
 	"bytes"
 	"crypto"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -55,6 +56,16 @@ func (open Vault) read(path string) (crypto.Signer, error) {
 	if !holdsReference(path) {
 		return identity.ReadKey(path)
 	}
+	key, err := open.named(path)
+	if _, inMemory := key.(ed25519.PrivateKey); inMemory || err != nil {
+		return key, err
+	}
+	again := func() (crypto.Signer, error) { return open.named(path) }
+	return &reopeningKey{public: key.Public(), open: again, current: &Key{Signer: key}}, nil
+}
+
+// named opens the key whose reference a file holds.
+func (open Vault) named(path string) (crypto.Signer, error) {
 	reference, err := identity.ReadSecret(path, referenceLabel)
 	if err != nil {
 		return nil, err
@@ -66,7 +77,7 @@ func (open Vault) read(path string) (crypto.Signer, error) {
 // erase destroys the key of a file, if it is still there. The file of a key that cannot be destroyed is kept.
 func (open Vault) erase(path string) error {
 	if holdsReference(path) {
-		key, err := open.read(path)
+		key, err := open.named(path)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"crypto"
 	"crypto/rand"
+	"errors"
 	"slices"
 
 	"harbourline.example/calltree/identity"
@@ -21,6 +22,9 @@ type Keys struct {
 	// BLS is a *blskey.Key, or an HSM that signs as one does.
 	BLS crypto.Signer
 }
+
+// ErrKeyLost is wrapped by the error of a key that this process should no longer wait for.
+var ErrKeyLost = errors.New("the key keeps failing to sign, although it has been opened again")
 
 // HeaderDigest is what validators sign, under either scheme.
 func HeaderDigest(header []byte) identity.Digest {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto"
 	"crypto/ed25519"
+	"errors"
 	"io"
 	"sync/atomic"
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/wire"
 )
@@ -31,7 +33,7 @@ func (d *Driver) SignerError() error {
 	return *d.trouble.last.Load()
 }
 
-// insist returns an error only if the driver stops first.
+// insist returns an error only if the driver stops first, or if the key is lost. A new process may get that back.
 func insist[T any](d *Driver, sign func() (T, error)) (T, error) {
 	signed, err := sign()
 	if err == nil {
@@ -43,8 +45,8 @@ func insist[T any](d *Driver, sign func() (T, error)) (T, error) {
 	}
 	defer d.trouble.waiting.Add(-1)
 	for wait := firstSignRetry; d.runtime.Sleep(d.ctx, wait, nil); wait = min(2*wait, lastSignRetry) {
-		if signed, err = sign(); err == nil {
-			return signed, nil
+		if signed, err = sign(); err == nil || errors.Is(err, certify.ErrKeyLost) {
+			return signed, err
 		}
 		d.trouble.last.Store(new(err))
 	}
