@@ -19,13 +19,27 @@ func (cfg Config) readMark(f *folder) (*mark.Mark, error) {
 	if cfg.Keys.Node != nil {
 		key, _ = identity.PublicKey(cfg.Keys.Node) // It was checked when it was read.
 	}
-	m, err := mark.Read(cfg.MarkFile, f.path(orderDir),
-		mark.Owner{Ledger: fmt.Sprintf("%x/%s", cfg.Genesis.ID, cfg.nameOfLedger()), Key: key, Founding: cfg.founding()})
+	m, err := mark.Read(cfg.MarkFile, f.path(orderDir), mark.Owner{
+		Ledger: fmt.Sprintf("%x/%s", cfg.Genesis.ID, cfg.nameOfLedger()), Key: key, Pair: cfg.pair(key), Founding: cfg.founding(),
+	})
 	if errors.Is(err, mark.ErrOtherFounding) {
 		err = fmt.Errorf("%w: put that back. To found %s anew, make new keys with `validator init`, since receipts of the two "+
 			"would pass for each other", err, cfg.nameOfLedger())
 	}
 	return m, err
+}
+
+// pair takes a founder's BLS key from the genesis, since under Ed25519 it could vote with a newer one in its folder.
+func (cfg Config) pair(nodeKey []byte) []byte {
+	if nodeKey == nil || cfg.Keys.BLS == nil {
+		return nil
+	}
+	founders := cfg.Ledger.GetValidators()
+	if seat := founders.Seat(nodeKey); seat >= 0 {
+		return mark.Pair(nodeKey, founders.Validators[seat].BlsKey)
+	}
+	blsKey, _ := cfg.Keys.BLS.Public().([]byte)
+	return mark.Pair(nodeKey, blsKey)
 }
 
 // openMark refuses a mark that would not show it if the folder were emptied or put back. It changes nothing.

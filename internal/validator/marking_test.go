@@ -73,7 +73,7 @@ func TestAValidatorRunsOnlyWithAMarkThatItCanKeep(t *testing.T) {
 	c.start(c.seats...)
 	c.ready(c.seats...)
 	c.stop(c.seats[1])
-	c.must(mark.Unused(c.seats[1].MarkFile))
+	c.must(mark.Unused(c.seats[1].MarkFile, nil))
 	refused(c.seats[1], "from before the key was used")
 
 	keys := filepath.Dir(c.seats[0].MarkFile)
@@ -228,4 +228,14 @@ func TestALeaverWhoseFolderWasEmptiedErasesItsKeys(t *testing.T) {
 	c.rotate(6)
 	c.start(leaver)
 	c.until("it has erased its keys", leaver.erased.Load)
+}
+
+func TestFoundersWhoseMarksWereMadeWithOtherKeysBeginNoLedger(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	for _, v := range c.seats {
+		c.must(mark.Unused(v.MarkFile, mark.Pair(v.public.NodeKey, []byte("a newer BLS key"))))
+	}
+	c.start(c.seats...)
+	c.waitsAndNames("calltree recover", c.seats...)
 }

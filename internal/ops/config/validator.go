@@ -163,7 +163,7 @@ func (v *Validator) Create(dir string, node Key, peerAddress, apiAddress string)
 	if err := errors.Join(node.write(filepath.Join(dir, v.NodeKey)), bls.Write(filepath.Join(dir, v.BLSKey))); err != nil {
 		return nil, err
 	}
-	if err := mark.Unused(mark.Beside(filepath.Join(dir, v.NodeKey))); err != nil {
+	if err := mark.Unused(mark.Beside(filepath.Join(dir, v.NodeKey)), mark.Pair(public.NodeKey, public.BlsKey)); err != nil {
 		return nil, err
 	}
 	return public, errors.Join(WriteTOML(filepath.Join(dir, ValidatorFile), v),

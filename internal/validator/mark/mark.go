@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/validator/store"
 )
 
@@ -29,13 +30,16 @@ const Stamp = "stamp"
 // Beside returns the path of a key's mark.
 func Beside(keyFile string) string { return keyFile + ".mark" }
 
-// Unused marks a key that has just been made. Only such a key helps to found a ledger.
-func Unused(file string) error { return records{{owner: nobody}}.write(file) }
+// Unused marks a key that has just been made. Only such a key helps to found a ledger. The mark holds only for the given pair, so
+// that it says nothing of older keys that are put beside it. With a nil pair it holds for any, as those of earlier releases do.
+func Unused(file string, pair []byte) error {
+	return records{{owner: nobody}}.noting(pairNote, pair).write(file)
+}
 
-// IsUnused reports whether a mark is still as Unused wrote it.
-func IsUnused(file string) bool {
-	kept, _ := read(file) // One that cannot be read stops the validator itself.
-	return len(kept) == 1 && kept[0].owner == nobody
+// Pair names a validator's two public keys. A node key in an HSM may be older than its mark, but the BLS key never is.
+func Pair(nodeKey, blsKey []byte) []byte {
+	digest := identity.Hash("calltree mark", nodeKey, blsKey)
+	return digest[:]
 }
 
 // Finding is what a mark and a stamp show of a folder. All but Sound leave it stale.
@@ -57,6 +61,8 @@ type Owner struct {
 	// Key is noted in the stamp and the mark. The counts of a ledger's seats rise together, so a peer's could otherwise pass.
 	// It is nil for a reader that has no key, which takes the one that the mark names.
 	Key []byte
+	// Pair is the result of the function of that name, or nil for a reader that has no keys.
+	Pair []byte
 	// Founding is the digest of a later ledger's own genesis, or nil. It is noted in the mark once the ledger has begun.
 	Founding []byte
 }
@@ -91,6 +97,7 @@ func Read(file, votes string, owner Owner) (*Mark, error) {
 	if kept.contradicts(owner.Ledger, owner.Founding) {
 		return nil, ErrOtherFounding
 	}
+	kept = kept.heldFor(owner.Pair)
 	count, marked := kept.count(owner.Ledger)
 	stamped, hasStamp := stamp.count(owner.Ledger)
 	if owner.Key == nil {

@@ -101,7 +101,7 @@ func TestWhichFoldersAreStale(t *testing.T) {
 			m.run()
 			m.empty()
 			theirs := filepath.Join(m.TempDir(), "mark")
-			m.must(mark.Unused(theirs))
+			m.must(mark.Unused(theirs, nil))
 			peer, err := mark.Read(theirs, m.votes, mark.Owner{Ledger: "consortium/cash", Key: []byte{2}})
 			m.must(err)
 			m.must(peer.Advance())
@@ -116,7 +116,7 @@ func TestWhichFoldersAreStale(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := machine{t, mark.Beside(filepath.Join(t.TempDir(), "node.key")), t.TempDir()}
-			m.must(mark.Unused(m.file))
+			m.must(mark.Unused(m.file, nil))
 			test.story(m)
 			farewell, err := m.read().Farewell()
 			m.must(err)
@@ -129,7 +129,7 @@ func TestWhichFoldersAreStale(t *testing.T) {
 
 func TestAKeyServesALaterLedgerUnderOneGenesis(t *testing.T) {
 	m := machine{t, filepath.Join(t.TempDir(), "mark"), t.TempDir()}
-	m.must(mark.Unused(m.file))
+	m.must(mark.Unused(m.file, nil))
 	under := func(founding byte) (*mark.Mark, error) {
 		m.empty()
 		return mark.Read(m.file, m.votes, mark.Owner{Ledger: "consortium/freight", Founding: []byte{founding}})

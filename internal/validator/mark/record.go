@@ -17,7 +17,7 @@ const recordBytes = 256
 
 // These stand where a record would name its owner.
 const (
-	// nobody is the only record of a key that has just been made.
+	// nobody is the only owner in the mark of a key that has just been made.
 	nobody = "nobody"
 	// anybody says that records have been lost, so that the key may have voted for an owner that has none.
 	anybody = "anybody"
@@ -59,12 +59,33 @@ func (r records) with(owner string, count uint64) records {
 // keyNote names the note in a stamp of whose key it is.
 const keyNote = "key"
 
+// pairNote names the note in a mark of which keys were new when it was made.
+const pairNote = "pair"
+
+// heldFor takes a mark that was made for other keys as lost, unless it has counted votes since. The records keep their number,
+// because a mark is written in place.
+func (r records) heldFor(pair []byte) records {
+	if pair == nil || !r.contradicts(pairNote, pair) || slices.ContainsFunc(r, func(each record) bool { return each.count > 0 }) {
+		return r
+	}
+	lost := slices.Clone(r)
+	for i, each := range lost {
+		if !strings.HasPrefix(each.owner, note(keyNote, nil)) {
+			lost[i] = record{owner: anybody}
+		}
+	}
+	return lost
+}
+
 // noting adds a note, unless its value is nil. A note is a record with no count, and with NAME=VALUE in the place of an owner.
 func (r records) noting(name string, value []byte) records {
 	if value == nil {
 		return r
 	}
-	return r.with(note(name, value), 0)
+	if r.place(note(name, value)) >= 0 {
+		return r
+	}
+	return append(slices.Clip(r), record{owner: note(name, value)})
 }
 
 // noted returns the value of a note, or nil.

@@ -103,7 +103,7 @@ func TestOnlyTheLatestFolderPassesWhateverBefallsAKey(t *testing.T) {
 			for _, owner := range []string{"real/cash", "trial/cash"} {
 				services = append(services, &service{machine: machine{t, file, t.TempDir()}, owner: owner, undisturbed: true})
 			}
-			services[0].must(mark.Unused(file))
+			services[0].must(mark.Unused(file, nil))
 			for range 16 {
 				switch s, step := services[random.IntN(3)/2], random.IntN(10); {
 				case step == 0:

@@ -17,7 +17,7 @@ func TestTwoKeysCannotShareAMark(t *testing.T) {
 		}
 		return m
 	}
-	err := mark.Unused(file)
+	err := mark.Unused(file, nil)
 	first, second := open("a"), open("b")
 	if err := errors.Join(err, first.Begin(), first.Advance()); err != nil {
 		t.Fatal(err)

@@ -10,7 +10,7 @@ import (
 
 func TestANewcomersUnusedMarkIsKnownForACopyByItsOwnStamp(t *testing.T) {
 	m := machine{t, filepath.Join(t.TempDir(), "node.key.mark"), t.TempDir()}
-	m.must(mark.Unused(m.file))
+	m.must(mark.Unused(m.file, nil))
 	reboot := m.keep(m.file)
 	m.run()
 	m.run()
@@ -23,5 +23,31 @@ func TestANewcomersUnusedMarkIsKnownForACopyByItsOwnStamp(t *testing.T) {
 	m.must(os.WriteFile(m.stamp(), []byte("consortium/cash 3\n"), 0o600))
 	if newKey.PassesForUnused(false) || m.read().PassesForUnused(false) {
 		t.Error("a new key is refused beside a copy of a peer's folder")
+	}
+}
+
+func TestAnUnusedMarkSaysNothingOfOtherKeys(t *testing.T) {
+	made, sealed := mark.Pair([]byte{1}, []byte{2}), mark.Pair([]byte{1}, []byte{3})
+	for _, startedEarly := range []bool{false, true} {
+		m := machine{t, filepath.Join(t.TempDir(), "node.key.mark"), t.TempDir()}
+		m.must(mark.Unused(m.file, made))
+		open := func(pair []byte) *mark.Mark {
+			found, err := mark.Read(m.file, m.votes, mark.Owner{Ledger: "consortium/cash", Key: []byte{1}, Pair: pair})
+			m.must(err)
+			return found
+		}
+		if open(made).Stale() {
+			t.Fatal("new keys cannot found a ledger")
+		}
+		if startedEarly {
+			m.must(open(made).Begin())
+		}
+		old := open(sealed)
+		if m.must(old.Begin()); !old.Stale() || !open(sealed).Stale() {
+			t.Fatal("an empty folder of older keys is sound")
+		}
+		if m.must(old.Renew()); open(sealed).Stale() {
+			t.Error("it stays stale once it has caught up")
+		}
 	}
 }
