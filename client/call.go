@@ -75,6 +75,10 @@ type waiter struct {
 	retryUntil time.Time
 	// once is set if it has no patience, but may wait for the turn of its one attempt.
 	once bool
+	// keys are the public keys under which it is submitted, end to end.
+	keys string
+	// after is the height of an outcome that was given under other keys. Copies of that may still come, and are not for this one.
+	after uint64
 }
 
 func (c Callbacks) saved(outcome *Outcome, err error) {
@@ -106,7 +110,10 @@ func (c *Client) launch(call Call, callbacks Callbacks) *waiter {
 		callbacks.saved(nil, failure)
 		return nil
 	}
-	w := &waiter{callbacks, f.draft.call, time.Now().Add(cmp.Or(call.Patience, DefaultPatience)), call.Patience < 0}
+	w := &waiter{
+		Callbacks: callbacks, call: f.draft.call, retryUntil: time.Now().Add(cmp.Or(call.Patience, DefaultPatience)),
+		once: call.Patience < 0, keys: f.publicKeys(),
+	}
 	if slices.Contains(f.keys, nil) && !f.draft.call.DryRun {
 		w.Callbacks = c.orStatus(callbacks, f.draft, call.Signers)
 	}

@@ -33,8 +33,10 @@ type calls struct {
 	flights      map[flightKey]*flight
 	// applying has the flight that has committed under each id, even if it is a rival.
 	applying map[flightKey]*flight
-	heard    heard
-	resting  *btree.BTreeG[*flight]
+	// strangers wait for a flight of the same call under other keys: see strangers.go.
+	strangers map[*flight][]*flight
+	heard     heard
+	resting   *btree.BTreeG[*flight]
 	// slow has the flights that wait for a key which is not in memory, and since when.
 	slow  map[*flight]time.Time
 	lanes map[string]*callLane
@@ -54,14 +56,15 @@ type calls struct {
 
 func newCalls(r *route) calls {
 	return calls{
-		route:    r,
-		flights:  map[flightKey]*flight{},
-		applying: map[flightKey]*flight{},
-		heard:    heard{commits: map[flightKey]heardCommit{}},
-		resting:  newBacklog[*flight](),
-		slow:     map[*flight]time.Time{},
-		lanes:    map[string]*callLane{},
-		outages:  outages{},
+		route:     r,
+		flights:   map[flightKey]*flight{},
+		applying:  map[flightKey]*flight{},
+		strangers: map[*flight][]*flight{},
+		heard:     heard{commits: map[flightKey]heardCommit{}},
+		resting:   newBacklog[*flight](),
+		slow:      map[*flight]time.Time{},
+		lanes:     map[string]*callLane{},
+		outages:   outages{},
 	}
 }
 
@@ -74,7 +77,11 @@ func (c *calls) add(now time.Time, f *flight) {
 	f.rival = first != nil && first.intent != f.intent || f.dryNonce == nil && c.flights[f.rivalKey()] != nil
 	key := f.key()
 	if first := c.flights[key]; first != nil {
-		first.join(f)
+		if first.waiters[0].keys == f.waiters[0].keys {
+			first.join(f)
+		} else {
+			c.strangers[first] = append(c.strangers[first], f)
+		}
 		return
 	}
 	if len(c.flights) >= flightsPerLedger {
@@ -92,7 +99,7 @@ func (c *calls) add(now time.Time, f *flight) {
 	c.admit(now, f)
 }
 
-// join lets a second submission of a call wait for the first. That keeps its own expiry, keys, version and patience, so the
+// join lets a second submission of a call wait for the first. That keeps its own expiry, version and patience, so the
 // second shares only an ending that would have been its own too, and otherwise takes its turn afterwards.
 func (f *flight) join(second *flight) {
 	if f.stage != applying {
@@ -121,6 +128,7 @@ func (c *calls) succeed(f *flight, outcome *Outcome, err error) {
 			c.add(now, next)
 		}
 	}
+	c.beginStrangers(f, err)
 }
 
 func (c *calls) begin(f *flight) {
@@ -178,7 +186,7 @@ func (c *calls) decided(now time.Time, statement receipt.Statement) {
 	if f == nil || string(f.intent[:]) != string(outcome.Intent) {
 		f = c.flights[flightKey{outcome.Signers[0], outcome.Id, string(outcome.Intent)}]
 	}
-	if f != nil {
+	if f != nil && statement.Header().Height > f.waiters[0].after {
 		decided := &Outcome{Outcome: outcome, Statement: statement, SentAt: f.sentAt, openingKey: f.draft.openingKey}
 		if outcome.Repeated {
 			c.heard.complete(decided)

@@ -3,19 +3,33 @@ package client
 import (
 	"slices"
 	"time"
+
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
 )
 
-// Each member's queries have a lane, as its calls have. Questions wait there unsigned, so one that is never asked costs nothing.
+// Each member's queries have a lane, as its calls have. Questions wait there unsigned, so one that is never asked costs
+// nothing. Validators keep withdrawals and changes of delegates apart from a member's other queries, so those have other lanes
+// here too. Each key has its own, or a delegate that shares the client could hold up its own revocation.
 
 type queryLane = lane[*inquiry, *question]
 
+func (q *question) laneName() string {
+	query := request.Query{Query: &wire.Query{Signer: q.signer.Name, Inbox: q.alone.GetInbox(), Delegates: q.alone.GetDelegates()}}
+	if share := query.Share(); share != q.signer.Name {
+		return share + "/" + q.public
+	}
+	return q.signer.Name
+}
+
 // add has a question asked, or holds it back.
 func (qs *queries) add(now time.Time, q *question) {
-	if qs.lanes[q.signer.Name] == nil {
-		qs.lanes[q.signer.Name] = newLane[*inquiry, *question](1)
+	name := q.laneName()
+	if qs.lanes[name] == nil {
+		qs.lanes[name] = newLane[*inquiry, *question](1)
 	}
 	qs.asked++
-	q.lane, q.ticket = qs.lanes[q.signer.Name], ticket{q.wait.until, qs.asked, now}
+	q.lane, q.ticket = qs.lanes[name], ticket{q.wait.until, qs.asked, now}
 	switch {
 	case qs.join(q):
 	case q.lane.isClear(now):

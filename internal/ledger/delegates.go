@@ -54,10 +54,19 @@ func (v *View) KeysAt(timeMs int64) delegation.Keys {
 	}
 }
 
-// delegateChanges counts each member's in one block.
+// delegateChanges counts the requests that wait in no lane, in one block.
 type delegateChanges struct {
-	height   uint64
-	byMember map[string]int
+	height  uint64
+	byShare map[string]int
+}
+
+// count adds one to a share, and returns how many that has had in the block.
+func (c *delegateChanges) count(height uint64, share string) int {
+	if c.height != height {
+		*c = delegateChanges{height, map[string]int{}}
+	}
+	c.byShare[share]++
+	return c.byShare[share]
 }
 
 // staff is one member's delegates.
@@ -77,14 +86,10 @@ func (l *roster) loadDelegates() {
 
 // change takes a query under the member's own key.
 func (s staff) change(asked *wire.DelegateQuery) *wire.Answer {
-	page, counts := new(wire.DelegatePage), &s.l.delegateChanges
-	if counts.height != s.l.chain.Height {
-		*counts = delegateChanges{s.l.chain.Height, map[string]int{}}
-	}
-	counts.byMember[s.member]++
+	page := new(wire.DelegatePage)
 	var fault *wire.Fault
 	switch {
-	case counts.byMember[s.member] > limits.DelegateChanges:
+	case s.l.delegateChanges.count(s.l.chain.Height, s.member) > limits.DelegateChanges:
 		fault = s.l.overloaded(reason.DelegatesChanging, s.member, limits.DelegateChanges)
 	case asked.GetAdd() != nil:
 		fault = s.add(asked.GetAdd())

@@ -25,6 +25,8 @@ func (l *queries) takeQuery(query *request.Query) {
 		l.turnDown(r, l.fault(contract.Expired, reason.QueryExpired, l.clock.TimeMs-query.ExpiresMs))
 	case query.ManagesDelegates():
 		l.manageDelegates(query)
+	case l.passesItsLane(r):
+		l.runRequest(l.laneFor(l.name, query.Signer), r)
 	case !l.schedule(query.Signer, r):
 		l.turnDown(r, l.overloaded(reason.QueueFull, query.Signer))
 	}

@@ -7,6 +7,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
@@ -165,4 +166,19 @@ func (l *ids) standing(call *request.Call) *usedID {
 		return &usedID{outcome: l.declareTooOld(call)}
 	}
 	return &usedID{outcome: unstarted(call, wire.Status_STATUS_UNKNOWN)}
+}
+
+// passesItsLane reports whether a query is a withdrawal that is answered at once. It is in a race with a call in another
+// member's lane, so it must not wait behind its own member's work. Delegates are counted apart, so that none can use up the
+// member's share.
+func (l *queries) passesItsLane(r *pendingRequest) bool {
+	query := r.query
+	if query.GetInbox().GetWithdraw() == nil || !l.has(rule.WithdrawalsGoFirst) || l.requested[r.key(query.Signer)] {
+		return false
+	}
+	share := query.Share()
+	if r.Delegated {
+		share += "/delegated"
+	}
+	return l.delegateChanges.count(l.chain.Height, share) <= limits.PromptWithdrawals
 }

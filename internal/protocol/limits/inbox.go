@@ -9,4 +9,6 @@ const (
 	InboxPageDrafts  = 500
 	InboxPageBytes   = 1 << 20
 	InboxCursorBytes = 256
+	// PromptWithdrawals is how many of a member's a block answers ahead of that member's other work, and as many of its delegates'.
+	PromptWithdrawals = 64
 )

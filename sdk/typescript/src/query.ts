@@ -5,7 +5,7 @@ import { aboutQuery, type Courier } from "./courier.js";
 import { type Moment, momentAfter } from "./cursor.js";
 import { digest } from "./digest.js";
 import { faultError, invalid, ProofError, quote } from "./errors.js";
-import { checkName, same } from "./format.js";
+import { checkName, hex, same } from "./format.js";
 import { QuerySchema, SignedQuerySchema } from "./gen/calltree/v1/call_pb.js";
 import type { DelegateQuerySchema } from "./gen/calltree/v1/delegate_pb.js";
 import type { InboxQuerySchema } from "./gen/calltree/v1/inbox_pb.js";
@@ -65,6 +65,15 @@ function overQuota({ code, reason, ledger }: CalltreeError, final: boolean): Cal
   return new CalltreeError("unknown", code, `${reason}; a copy of this send may yet be taken once there is room`, { ledger });
 }
 
+/**
+ * Validators keep withdrawals and changes of delegates apart from a member's other queries, so those have other lanes here too. Each
+ * key has its own, or a delegate that shares the client could hold up its own revocation.
+ */
+function laneOf({ name, publicKey }: Signer, { inbox, delegates }: Questions): string {
+  if (delegates && delegates.action?.case !== "list") return `${name}/delegates/${hex(publicKey)}`;
+  return inbox?.action?.case === "withdraw" ? `${name}/withdrawals/${hex(publicKey)}` : name;
+}
+
 async function askOnce({ courier, signer, signal }: Asker, questions: Questions) {
   checkName("signer", signer.name);
   const query = toBinary(
@@ -87,7 +96,7 @@ async function askOnce({ courier, signer, signal }: Asker, questions: Questions)
   const settle = (statement: Statement) =>
     statement.leaf.case === "answer" && own(statement.leaf.value.digest) ? { ...statement.leaf.value, statement } : undefined;
   const paged = questions.list !== undefined || (questions.inbox ?? questions.delegates)?.action?.case === "list";
-  const turn = { member: signer.name, by: Infinity };
+  const turn = { member: laneOf(signer, questions), by: Infinity };
   return courier.deliver({ signed: { case: "query", value }, paged, turn, subject: aboutQuery(asked), settle }, signal);
 }
 
