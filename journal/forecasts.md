@@ -71,3 +71,5 @@ which passes the writer by its age. Making the writer older would stop that, but
 | A call with one attempt must not be refused where it used to commit, if the writer commits | True, but for two cases. A new reader may take another lock before an old reader that needs it, and is then wounded. Or an older writer arrives after the guess. Either needs a second conflict within the same few hops |
 
 A call that would have been rejected is now refused first, if it ran ahead of a writer. The simulator's `TestTariffSeeds` catches an unchecked guess, and a vote on a guess, at its ninth seed.
+
+Format 8 [ended all this](readers-wait.md).

@@ -43,3 +43,5 @@ length against a serial replay, and every event against the entry that it names.
 
 Those figures are from one run of 67e45c3b on a shared machine, with priority on all 32 cores. Four runs on four cores of that machine, which others' runs sometimes took, gave the log 6,522, 2,819, 2,538 and 4,819 deals a second.
 No run had a gap or a repeat.
+
+From format 8, [different roots take turns](order-of-logs.md).
