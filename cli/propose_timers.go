@@ -35,4 +35,7 @@ func describeRelease(t table, kept *wire.HeldTimers) {
 	for _, prefix := range kept.GetPrefixes() {
 		t.row("  still held", fmt.Sprintf("those that begin with %q", prefix))
 	}
+	for _, peer := range kept.GetPeers() {
+		t.row("  has no effect", fmt.Sprintf("it names the peer %q, but a release frees the timers that wait for any peer", peer))
+	}
 }
