@@ -34,7 +34,7 @@ func TestAConsortiumThatIsFoundedAgainPaysNoRetry(t *testing.T) {
 	c := foundOn(t, read(t, state), genesis.DefaultEngine)
 	c.run("validator check %s", c.path(east[0]))
 	c.start(east...)
-	c.auditor.awaitHealth()
+	c.alice.run("read east/wallet/of/alice --timeout %v", patience) // Two seats are down, so the ledger is never healthy.
 	c.alice.run(pay, "INV/8")
 	for _, id := range ids {
 		c.alice.try(pay, id).exits(5).says("too_old")
