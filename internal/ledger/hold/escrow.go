@@ -76,7 +76,7 @@ func (t *Table) Amount(owner *Owner, at tree.Position, key string) (int64, Verdi
 	unread := own != nil && own.modes == Reserved
 	h, verdict := t.acquire(owner, at, e, own, Shared, 0)
 	if verdict == Granted && unread {
-		verdict = t.refresh(h)
+		verdict = (dryRuns{t}).refresh(h)
 	}
 	if verdict != Granted {
 		return 0, verdict

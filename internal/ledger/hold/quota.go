@@ -127,6 +127,6 @@ func (t *Table) capped(owner *Owner, e *entry, own *Hold, mode Mode) bool {
 	if rule.RootsTakeTurnsAtLogs.In(t.Format) {
 		caps[Locks] -= owner.Account.quota.turns
 	}
-	beginsTurn := t.goesByTurns(e, mode) && e.appends[owner.Root] == 0
+	beginsTurn := (logTurns{t}).goesByTurns(e, mode) && e.appends[owner.Root] == 0
 	return beginsTurn && !owner.Account.Fits(Locks, 1, caps) || !owner.Account.Fits(e.kind(mode).resource(), 1, caps)
 }

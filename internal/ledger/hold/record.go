@@ -103,7 +103,7 @@ func (t *Table) Scan(owner *Owner, at tree.Position, prefix, after string, limit
 			continue
 		}
 		if h.modes == Reserved {
-			if verdict := t.refresh(h); verdict != Granted {
+			if verdict := (dryRuns{t}).refresh(h); verdict != Granted {
 				return nil, verdict
 			}
 		}

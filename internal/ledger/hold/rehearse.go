@@ -15,8 +15,11 @@ import (
 //
 // It waits in no queue, since that would be in others' way. The ledger has it ask again instead.
 
+// dryRuns is the part of the table that serves them.
+type dryRuns struct{ *Table }
+
 // rehearse judges a dry run's request.
-func (t *Table) rehearse(owner *Owner, private *entry, own *Hold, mode Mode, amount int64) Verdict {
+func (t dryRuns) rehearse(owner *Owner, private *entry, own *Hold, mode Mode, amount int64) Verdict {
 	verdict := t.foresee(owner, private, mode, own, amount)
 	if verdict == Uncertain && t.ActiveMs-owner.JoinedMs > limits.FundsWaitMs {
 		return Undecided
@@ -26,7 +29,7 @@ func (t *Table) rehearse(owner *Owner, private *entry, own *Hold, mode Mode, amo
 
 // refresh brings up to date a balance that a dry run has changed and is about to read. A reservation waits for no other, so
 // trees that came earlier may have committed since. It fails if the dry run's changes no longer fit, as they then would have.
-func (t *Table) refresh(h *Hold) Verdict {
+func (t dryRuns) refresh(h *Hold) Verdict {
 	if !h.owner.Private || !rule.DryBalancesFresh.In(t.Format) {
 		return Granted
 	}
@@ -38,7 +41,7 @@ func (t *Table) refresh(h *Hold) Verdict {
 	return (&entry{committed: h.entry.committed}).covers(nil, h.high)
 }
 
-func (t *Table) foresee(owner *Owner, private *entry, mode Mode, own *Hold, amount int64) Verdict {
+func (t dryRuns) foresee(owner *Owner, private *entry, mode Mode, own *Hold, amount int64) Verdict {
 	if mode == Reserved && own != nil && own.modes&Shared != 0 && rule.DryBalancesFresh.In(t.Format) {
 		return private.covers(own, amount) // It has read the balance, and goes on from what it saw.
 	}
@@ -64,7 +67,7 @@ func (t *Table) foresee(owner *Owner, private *entry, mode Mode, own *Hold, amou
 }
 
 // heldBefore reports whether a tree that came no later than the dry run holds an entry in one of these modes.
-func (t *Table) heldBefore(dry *Owner, e *entry, modes Mode) bool {
+func (t dryRuns) heldBefore(dry *Owner, e *entry, modes Mode) bool {
 	if e.othersModes(nil)&modes == 0 {
 		return false
 	}

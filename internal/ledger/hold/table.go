@@ -250,7 +250,7 @@ func (t *Table) give(owner *Owner, e *entry, own *Hold, mode Mode) *Hold {
 	}
 	had := own.modes
 	t.setModes(own, had|mode)
-	t.shareTurn(owner, e, mode&^had)
+	(logTurns{t}).shareTurn(owner, e, mode&^had)
 	return own
 }
 
@@ -260,7 +260,7 @@ const touchesPerWork = 8
 // judge says what other trees leave room for.
 func (t *Table) judge(owner *Owner, e *entry, own *Hold, mode Mode, amount int64) Verdict {
 	if owner.Private {
-		return t.rehearse(owner, e, own, mode, amount)
+		return (dryRuns{t}).rehearse(owner, e, own, mode, amount)
 	}
 	if (own == nil || own.modes&mode == 0) && t.blocked(owner, e, own, mode) {
 		return Queued
@@ -272,7 +272,7 @@ func (t *Table) judge(owner *Owner, e *entry, own *Hold, mode Mode, amount int64
 }
 
 func (t *Table) blocked(owner *Owner, e *entry, own *Hold, mode Mode) bool {
-	return t.lockedOut(owner, e, own, mode) || t.goesByTurns(e, mode) && e.outOfTurn(owner, own)
+	return t.lockedOut(owner, e, own, mode) || (logTurns{t}).goesByTurns(e, mode) && e.outOfTurn(owner, own)
 }
 
 // lockedOut reports whether a tree is kept back by a mode that conflicts, on the entry or on one that overlaps it.

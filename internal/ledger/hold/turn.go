@@ -13,6 +13,9 @@ import (
 // Later ones wait for the next turn if anybody is waiting. Serving the line strictly by age would give each turn only a tree or
 // two.
 
+// logTurns is the part of the table that gives out those turns.
+type logTurns struct{ *Table }
+
 // countAppend notes that a root's trees have one append more or fewer. It is kept up in every format, since the rule may come.
 func (e *entry) countAppend(owner *Owner, change int32) {
 	if change == 0 || !numbered.IsHead(e.Key) {
@@ -36,12 +39,12 @@ func (e *entry) countAppend(owner *Owner, change int32) {
 }
 
 // goesByTurns reports whether a request is for an append that must have its root's turn.
-func (t *Table) goesByTurns(e *entry, mode Mode) bool {
+func (t logTurns) goesByTurns(e *entry, mode Mode) bool {
 	return mode == Reserved && !e.committed.IsBalance() && numbered.IsHead(e.Key) && rule.RootsTakeTurnsAtLogs.In(t.Format)
 }
 
 // WaitsForTurn reports whether a waiter wants to append to a log, and so may be passed by younger trees of another root.
-func (t *Table) WaitsForTurn(w *Waiter) bool { return t.goesByTurns(w.entry, w.Mode) }
+func (t *Table) WaitsForTurn(w *Waiter) bool { return logTurns{t}.goesByTurns(w.entry, w.Mode) }
 
 // outOfTurn reports whether another root has the turn, or an older tree is waiting for one.
 func (e *entry) outOfTurn(owner *Owner, own *Hold) bool {
@@ -49,7 +52,7 @@ func (e *entry) outOfTurn(owner *Owner, own *Hold) bool {
 }
 
 // shareTurn is for a tree that has just been given a new mode. If that begins a turn, it lets in its root's other waiters.
-func (t *Table) shareTurn(owner *Owner, e *entry, mode Mode) {
+func (t logTurns) shareTurn(owner *Owner, e *entry, mode Mode) {
 	if e.reserved != 1 || e.lines == nil || owner.Private || !t.goesByTurns(e, mode) {
 		return
 	}
