@@ -32,6 +32,7 @@ func Prepare(config *pgx.ConnConfig) {
 	if config.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement { // A pooler may not keep statements that have names.
 		config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
 	}
+	heedRevocations(config)
 }
 
 // Transaction is what one kind of transaction needs.
