@@ -107,17 +107,25 @@ func (s snapshot) withStates(ctx context.Context, holds []connector.Hold) ([]con
 func (c *Connector) recount(ctx context.Context, first snapshot, through port.ID) (port.Tally, snapshot, error) {
 	var tally port.Tally
 	var open []port.ID
+	var confirmed uint64 // It includes later ids.
+	note := func(id port.ID, state port.State) {
+		if state == port.Held {
+			open = append(open, id)
+		}
+		if state != port.Confirmed {
+			return
+		}
+		confirmed++
+		if id.Compare(through) <= 0 {
+			tally = tally.With(id)
+		}
+	}
 	count := func(holds iter.Seq2[connector.Hold, error]) error {
 		for hold, err := range holds {
-			switch {
-			case err != nil:
+			if err != nil {
 				return err
-			case hold.ID.Compare(through) > 0:
-			case hold.State == port.Confirmed:
-				tally = tally.With(hold.ID)
-			case hold.State == port.Held:
-				open = append(open, hold.ID)
 			}
+			note(hold.ID, hold.State)
 		}
 		return nil
 	}
@@ -132,10 +140,17 @@ func (c *Connector) recount(ctx context.Context, first snapshot, through port.ID
 		return tally, first, err
 	}
 	entries, err := look(ctx, last.View, open)
+	if err != nil {
+		return tally, last, err
+	}
 	for i, entry := range entries {
-		if entry.state == port.Confirmed {
-			tally = tally.With(open[i])
-		}
+		note(open[i], entry.state)
+	}
+	// A node that has pruned its receipts may answer with no events, and no error.
+	words, err := last.Words(ctx, 3, "tally()")
+	if err == nil && confirmed < words[1].Uint64() {
+		const pruned = "the port has %d confirmed holds, and the node has the events of only %d; use a node that keeps them all"
+		err = fmt.Errorf(pruned, words[1].Uint64(), confirmed)
 	}
 	return tally, last, err
 }

@@ -117,3 +117,15 @@ func TestOutsideAnAllowanceChangesOnlyFromOrToZero(t *testing.T) {
 		}
 	}
 }
+
+func TestOutsideEventsThatANodeHasPrunedAreNotALoss(t *testing.T) {
+	w := newWorld(t)
+	paid := w.want("confirmed", confirm(w.want("held", w.pay(w.coin, 1))))
+	witness := w.through(func(method string, _ []json.RawMessage) string {
+		return map[bool]string{true: `{"result": []}`}[method == "eth_getLogs"]
+	})
+	books, err := witness.Books(t.Context(), connector.Inquiry{Through: paid.ID, Thorough: true})
+	if !strings.Contains(fmt.Sprint(err), "the node has the events of only 0") {
+		t.Errorf("the books count %d confirms, and the error is %v", books.Confirmed.Count, err)
+	}
+}

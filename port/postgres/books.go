@@ -27,7 +27,7 @@ func (db *Database) Books(ctx context.Context, inquiry connector.Inquiry) (conne
 	r := reading{Inquiry: inquiry, place: place, found: db.watch.begin()}
 	snapshot := db.opening("isolation level repeatable read read only")
 	err = pgx.BeginTxFunc(ctx, db.pool, snapshot, func(tx pgx.Tx) error {
-		steps := []func(context.Context, pgx.Tx) error{otherPlans("off"), r.readMark, r.readTally, r.readHolds}
+		steps := []func(context.Context, pgx.Tx) error{refuseStandby, otherPlans("off"), r.readMark, r.readTally, r.readHolds}
 		if inquiry.Thorough {
 			steps = append(steps, r.readGaps, otherPlans("default"), r.recount, r.askBank)
 		}
@@ -38,7 +38,20 @@ func (db *Database) Books(ctx context.Context, inquiry connector.Inquiry) (conne
 		}
 		return nil
 	})
+	if errors.Is(err, errStandby) {
+		db.pool.Reset() // A new connection may find the primary.
+	}
 	return r.books, err
+}
+
+var errStandby = errors.New("this server is a standby, whose books may be behind; give the primary's address")
+
+func refuseStandby(ctx context.Context, tx pgx.Tx) error {
+	var standby bool
+	if err := tx.QueryRow(ctx, "select pg_is_in_recovery()").Scan(&standby); err != nil || !standby {
+		return err
+	}
+	return errStandby
 }
 
 // otherPlans sets whether the planner may do more than scan an index. With stale statistics, it would read the whole table.

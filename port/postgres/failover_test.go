@@ -5,6 +5,8 @@ package postgres_test
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -139,5 +141,16 @@ func TestOutsideAResultArrivesWholeFromAnyEncoding(t *testing.T) {
 			$a$'to', args->>'to', 'fee', 12.50$a$); end $$; insert into accounts values ('M' || chr(252) || 'ller', 'bob', 0)`)
 		answers := must(b.Carry(t.Context(), connector.Page{Orders: []port.Order{order(port.Try, 1, pay("a", "Müller", 1))}}))
 		b.says(string(answers[0].Result), `{"to":"Müller","fee":"12.50"}`)
+	})
+}
+
+func TestOutsideAStandbysBooksAreNotBelieved(t *testing.T) {
+	s := server.For(t)
+	t.Run("standby", func(t *testing.T) {
+		b := newBank(t, s)
+		must(0, errors.Join(s.Crash(), os.WriteFile(filepath.Join(s.Data(), "standby.signal"), nil, 0o644), s.Start()))
+		b.reopen(b.address)
+		_, err := b.Books(t.Context(), connector.Inquiry{Thorough: true})
+		b.says(err, "is a standby")
 	})
 }
