@@ -79,8 +79,10 @@ func (l *cuts) reviseDeposit() {
 	awaited := last.Version == 0 && len(l.latecomers) > 0 // See vouching_format6.go.
 	next.Tag = last.Tag
 	if awaited || last.Version < sinceCut || !proto.Equal(last, next) {
-		c.Deposit, next.Version = next, max(c.DepositChecked, last.Version+1)
+		next.Version = max(c.DepositChecked, last.Version+1)
 		next.Tag = l.tagOf(next)
+		l.rememberDeposit(next, next.Version)
+		c.Deposit = next
 	}
 }
 
@@ -115,13 +117,16 @@ func (v levelling) regainDeposit(theirs *ledgerpb.Standing) {
 	if deposit == nil || len(deposit.RetiredKeys) > limits.RetiredKeys {
 		return
 	}
-	if deposit.Version > v.Restart.KeptDeposit {
+	if lost, tagged := v.lostParts(deposit); lost {
+		l.rememberDeposit(deposit, max(firstDepositAfter(l.charter.Cuts), l.charter.Deposit.GetVersion()+1))
 		if !l.closed() { // It has opened without this peer.
 			v.adoptLate(deposit.Expelled)
 			l.charter.DepositChecked = 0
 		}
 		l.regainRetired(deposit.RetiredKeys)
-		l.revokeAgain(deposit)
+		if tagged {
+			l.revokeAgain(deposit)
+		}
 		theirs.RetiredKeys = append(theirs.RetiredKeys, deposit.RetiredKeys...)
 		theirs.Expelled = append(deposit.Expelled, theirs.Expelled...)
 	}

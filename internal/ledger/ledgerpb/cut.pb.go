@@ -644,6 +644,69 @@ func (x *Deposit) GetTag() []byte {
 	return nil
 }
 
+// KnownDeposit identifies a deposit that a ledger's history has taken into account.
+type KnownDeposit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first version of the ledger's own deposit that takes it into account.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Short hashes of its tag, and of all of it.
+	Tag           uint64 `protobuf:"fixed64,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	Whole         uint64 `protobuf:"fixed64,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownDeposit) Reset() {
+	*x = KnownDeposit{}
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownDeposit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownDeposit) ProtoMessage() {}
+
+func (x *KnownDeposit) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownDeposit.ProtoReflect.Descriptor instead.
+func (*KnownDeposit) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KnownDeposit) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *KnownDeposit) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *KnownDeposit) GetWhole() uint64 {
+	if x != nil {
+		return x.Whole
+	}
+	return 0
+}
+
 // LostSchedule is what lost blocks had approved for later heights.
 type LostSchedule struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -665,7 +728,7 @@ type LostSchedule struct {
 
 func (x *LostSchedule) Reset() {
 	*x = LostSchedule{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +740,7 @@ func (x *LostSchedule) String() string {
 func (*LostSchedule) ProtoMessage() {}
 
 func (x *LostSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +753,7 @@ func (x *LostSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSchedule.ProtoReflect.Descriptor instead.
 func (*LostSchedule) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{6}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LostSchedule) GetActivations() []*wire.Activation {
@@ -762,7 +825,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +837,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +850,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Doubt) GetTree() *Commit {
@@ -852,7 +915,7 @@ type Followed struct {
 
 func (x *Followed) Reset() {
 	*x = Followed{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +927,7 @@ func (x *Followed) String() string {
 func (*Followed) ProtoMessage() {}
 
 func (x *Followed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +940,7 @@ func (x *Followed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Followed.ProtoReflect.Descriptor instead.
 func (*Followed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{8}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Followed) GetSerial() uint64 {
@@ -963,7 +1026,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1038,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1051,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{9}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Standing) GetSentEnds() []uint64 {
@@ -1114,7 +1177,7 @@ type ExpelledPeer struct {
 
 func (x *ExpelledPeer) Reset() {
 	*x = ExpelledPeer{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1189,7 @@ func (x *ExpelledPeer) String() string {
 func (*ExpelledPeer) ProtoMessage() {}
 
 func (x *ExpelledPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1202,7 @@ func (x *ExpelledPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpelledPeer.ProtoReflect.Descriptor instead.
 func (*ExpelledPeer) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{10}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExpelledPeer) GetLedger() string {
@@ -1173,7 +1236,7 @@ type Done struct {
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1248,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1261,7 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{11}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Done) GetUnlistedMs() int64 {
@@ -1269,7 +1332,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[12]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1344,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[12]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1357,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{12}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Restart) GetOwnCut() bool {
@@ -1395,7 +1458,7 @@ type Missed struct {
 
 func (x *Missed) Reset() {
 	*x = Missed{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[13]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1470,7 @@ func (x *Missed) String() string {
 func (*Missed) ProtoMessage() {}
 
 func (x *Missed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[13]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1483,7 @@ func (x *Missed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missed.ProtoReflect.Descriptor instead.
 func (*Missed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{13}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Missed) GetAfterHeight() uint64 {
@@ -1466,7 +1529,7 @@ type Telling struct {
 
 func (x *Telling) Reset() {
 	*x = Telling{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[14]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1541,7 @@ func (x *Telling) String() string {
 func (*Telling) ProtoMessage() {}
 
 func (x *Telling) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[14]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1554,7 @@ func (x *Telling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telling.ProtoReflect.Descriptor instead.
 func (*Telling) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{14}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Telling) GetAwaitedMs() int64 {
@@ -1529,7 +1592,7 @@ type CarriedOut struct {
 
 func (x *CarriedOut) Reset() {
 	*x = CarriedOut{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[15]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1604,7 @@ func (x *CarriedOut) String() string {
 func (*CarriedOut) ProtoMessage() {}
 
 func (x *CarriedOut) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[15]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1617,7 @@ func (x *CarriedOut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CarriedOut.ProtoReflect.Descriptor instead.
 func (*CarriedOut) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{15}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CarriedOut) GetCalls() []*wire.CallRef {
@@ -1638,7 +1701,11 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x06limits\x18\x06 \x01(\v2\x13.calltree.v1.LimitsR\x06limits\x129\n" +
 	"\vactivations\x18\b \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12<\n" +
 	"\baccepted\x18\t \x03(\v2 .calltree.ledger.v1.ExpelledPeerR\baccepted\x12\x10\n" +
-	"\x03tag\x18\a \x01(\fR\x03tag\"\x88\x02\n" +
+	"\x03tag\x18\a \x01(\fR\x03tag\"P\n" +
+	"\fKnownDeposit\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\x06R\x05whole\"\x88\x02\n" +
 	"\fLostSchedule\x129\n" +
 	"\vactivations\x18\x01 \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -1742,7 +1809,7 @@ func file_calltree_ledger_v1_cut_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_cut_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_calltree_ledger_v1_cut_proto_goTypes = []any{
 	(*Commit)(nil),          // 0: calltree.ledger.v1.Commit
 	(*Certified)(nil),       // 1: calltree.ledger.v1.Certified
@@ -1750,50 +1817,51 @@ var file_calltree_ledger_v1_cut_proto_goTypes = []any{
 	(*Records)(nil),         // 3: calltree.ledger.v1.Records
 	(*Levelling)(nil),       // 4: calltree.ledger.v1.Levelling
 	(*Deposit)(nil),         // 5: calltree.ledger.v1.Deposit
-	(*LostSchedule)(nil),    // 6: calltree.ledger.v1.LostSchedule
-	(*Doubt)(nil),           // 7: calltree.ledger.v1.Doubt
-	(*Followed)(nil),        // 8: calltree.ledger.v1.Followed
-	(*Standing)(nil),        // 9: calltree.ledger.v1.Standing
-	(*ExpelledPeer)(nil),    // 10: calltree.ledger.v1.ExpelledPeer
-	(*Done)(nil),            // 11: calltree.ledger.v1.Done
-	(*Restart)(nil),         // 12: calltree.ledger.v1.Restart
-	(*Missed)(nil),          // 13: calltree.ledger.v1.Missed
-	(*Telling)(nil),         // 14: calltree.ledger.v1.Telling
-	(*CarriedOut)(nil),      // 15: calltree.ledger.v1.CarriedOut
-	(*wire.Limits)(nil),     // 16: calltree.v1.Limits
-	(*wire.Activation)(nil), // 17: calltree.v1.Activation
-	(*wire.CallRef)(nil),    // 18: calltree.v1.CallRef
+	(*KnownDeposit)(nil),    // 6: calltree.ledger.v1.KnownDeposit
+	(*LostSchedule)(nil),    // 7: calltree.ledger.v1.LostSchedule
+	(*Doubt)(nil),           // 8: calltree.ledger.v1.Doubt
+	(*Followed)(nil),        // 9: calltree.ledger.v1.Followed
+	(*Standing)(nil),        // 10: calltree.ledger.v1.Standing
+	(*ExpelledPeer)(nil),    // 11: calltree.ledger.v1.ExpelledPeer
+	(*Done)(nil),            // 12: calltree.ledger.v1.Done
+	(*Restart)(nil),         // 13: calltree.ledger.v1.Restart
+	(*Missed)(nil),          // 14: calltree.ledger.v1.Missed
+	(*Telling)(nil),         // 15: calltree.ledger.v1.Telling
+	(*CarriedOut)(nil),      // 16: calltree.ledger.v1.CarriedOut
+	(*wire.Limits)(nil),     // 17: calltree.v1.Limits
+	(*wire.Activation)(nil), // 18: calltree.v1.Activation
+	(*wire.CallRef)(nil),    // 19: calltree.v1.CallRef
 }
 var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
 	1,  // 0: calltree.ledger.v1.Commit.certified:type_name -> calltree.ledger.v1.Certified
 	0,  // 1: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
 	0,  // 2: calltree.ledger.v1.Record.dropped:type_name -> calltree.ledger.v1.Commit
 	0,  // 3: calltree.ledger.v1.Record.mended:type_name -> calltree.ledger.v1.Commit
-	9,  // 4: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
+	10, // 4: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
 	2,  // 5: calltree.ledger.v1.Levelling.sent:type_name -> calltree.ledger.v1.Record
 	2,  // 6: calltree.ledger.v1.Levelling.taken:type_name -> calltree.ledger.v1.Record
-	11, // 7: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
-	8,  // 8: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
+	12, // 7: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
+	9,  // 8: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
 	2,  // 9: calltree.ledger.v1.Levelling.unfinished:type_name -> calltree.ledger.v1.Record
-	7,  // 10: calltree.ledger.v1.Levelling.doubt:type_name -> calltree.ledger.v1.Doubt
-	7,  // 11: calltree.ledger.v1.Levelling.inquiry:type_name -> calltree.ledger.v1.Doubt
+	8,  // 10: calltree.ledger.v1.Levelling.doubt:type_name -> calltree.ledger.v1.Doubt
+	8,  // 11: calltree.ledger.v1.Levelling.inquiry:type_name -> calltree.ledger.v1.Doubt
 	0,  // 12: calltree.ledger.v1.Levelling.testimony:type_name -> calltree.ledger.v1.Commit
 	5,  // 13: calltree.ledger.v1.Levelling.deposit:type_name -> calltree.ledger.v1.Deposit
-	7,  // 14: calltree.ledger.v1.Levelling.still_held:type_name -> calltree.ledger.v1.Doubt
-	15, // 15: calltree.ledger.v1.Levelling.carried_out:type_name -> calltree.ledger.v1.CarriedOut
-	10, // 16: calltree.ledger.v1.Deposit.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	16, // 17: calltree.ledger.v1.Deposit.limits:type_name -> calltree.v1.Limits
-	17, // 18: calltree.ledger.v1.Deposit.activations:type_name -> calltree.v1.Activation
-	10, // 19: calltree.ledger.v1.Deposit.accepted:type_name -> calltree.ledger.v1.ExpelledPeer
-	17, // 20: calltree.ledger.v1.LostSchedule.activations:type_name -> calltree.v1.Activation
-	17, // 21: calltree.ledger.v1.LostSchedule.kept:type_name -> calltree.v1.Activation
+	8,  // 14: calltree.ledger.v1.Levelling.still_held:type_name -> calltree.ledger.v1.Doubt
+	16, // 15: calltree.ledger.v1.Levelling.carried_out:type_name -> calltree.ledger.v1.CarriedOut
+	11, // 16: calltree.ledger.v1.Deposit.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	17, // 17: calltree.ledger.v1.Deposit.limits:type_name -> calltree.v1.Limits
+	18, // 18: calltree.ledger.v1.Deposit.activations:type_name -> calltree.v1.Activation
+	11, // 19: calltree.ledger.v1.Deposit.accepted:type_name -> calltree.ledger.v1.ExpelledPeer
+	18, // 20: calltree.ledger.v1.LostSchedule.activations:type_name -> calltree.v1.Activation
+	18, // 21: calltree.ledger.v1.LostSchedule.kept:type_name -> calltree.v1.Activation
 	0,  // 22: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
-	10, // 23: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	13, // 24: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
+	11, // 23: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	14, // 24: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
 	5,  // 25: calltree.ledger.v1.Standing.deposit:type_name -> calltree.ledger.v1.Deposit
-	13, // 26: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
-	9,  // 27: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	18, // 28: calltree.ledger.v1.CarriedOut.calls:type_name -> calltree.v1.CallRef
+	14, // 26: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
+	10, // 27: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
+	19, // 28: calltree.ledger.v1.CarriedOut.calls:type_name -> calltree.v1.CallRef
 	29, // [29:29] is the sub-list for method output_type
 	29, // [29:29] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
@@ -1806,16 +1874,16 @@ func file_calltree_ledger_v1_cut_proto_init() {
 	if File_calltree_ledger_v1_cut_proto != nil {
 		return
 	}
-	file_calltree_ledger_v1_cut_proto_msgTypes[9].OneofWrappers = []any{}
-	file_calltree_ledger_v1_cut_proto_msgTypes[12].OneofWrappers = []any{}
-	file_calltree_ledger_v1_cut_proto_msgTypes[14].OneofWrappers = []any{}
+	file_calltree_ledger_v1_cut_proto_msgTypes[10].OneofWrappers = []any{}
+	file_calltree_ledger_v1_cut_proto_msgTypes[13].OneofWrappers = []any{}
+	file_calltree_ledger_v1_cut_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_cut_proto_rawDesc), len(file_calltree_ledger_v1_cut_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -500,6 +500,8 @@ type Charter struct {
 	// From format 6: this ledger's deposit, and the version at which that was last worked out.
 	Deposit        *Deposit `protobuf:"bytes,45,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	DepositChecked uint64   `protobuf:"varint,46,opt,name=deposit_checked,json=depositChecked,proto3" json:"deposit_checked,omitempty"`
+	// From format 8: the latest deposits that this history has made or heeded, oldest first.
+	KnownDeposits []*KnownDeposit `protobuf:"bytes,345,rep,name=known_deposits,json=knownDeposits,proto3" json:"known_deposits,omitempty"`
 	// From format 6: hashes of the grants that have last been taken away, and not given again, oldest first.
 	Revoked []uint64 `protobuf:"fixed64,70,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	// From format 6, once the ledger has had a cut.
@@ -706,6 +708,13 @@ func (x *Charter) GetDepositChecked() uint64 {
 		return x.DepositChecked
 	}
 	return 0
+}
+
+func (x *Charter) GetKnownDeposits() []*KnownDeposit {
+	if x != nil {
+		return x.KnownDeposits
+	}
+	return nil
 }
 
 func (x *Charter) GetRevoked() []uint64 {
@@ -3570,7 +3579,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\vset_back_ms\x18\n" +
 	" \x01(\x03R\tsetBackMs\x12\x18\n" +
 	"\arefused\x18\v \x03(\x06R\arefused\x122\n" +
-	"\x06agenda\x18< \x01(\v2\x1a.calltree.ledger.v1.AgendaR\x06agendaJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xaa\v\n" +
+	"\x06agenda\x18< \x01(\v2\x1a.calltree.ledger.v1.AgendaR\x06agendaJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf4\v\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3597,7 +3606,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x03cut\x18) \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12!\n" +
 	"\flost_commits\x18, \x01(\x04R\vlostCommits\x125\n" +
 	"\adeposit\x18- \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x12'\n" +
-	"\x0fdeposit_checked\x18. \x01(\x04R\x0edepositChecked\x12\x18\n" +
+	"\x0fdeposit_checked\x18. \x01(\x04R\x0edepositChecked\x12H\n" +
+	"\x0eknown_deposits\x18\xd9\x02 \x03(\v2 .calltree.ledger.v1.KnownDepositR\rknownDeposits\x12\x18\n" +
 	"\arevoked\x18F \x03(\x06R\arevoked\x12E\n" +
 	"\rlost_schedule\x18G \x01(\v2 .calltree.ledger.v1.LostScheduleR\flostSchedule\x12\x19\n" +
 	"\bhas_lost\x18H \x01(\bR\ahasLost\x12#\n" +
@@ -3970,22 +3980,23 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*wire.Validator)(nil),       // 33: calltree.v1.Validator
 	(*wire.CutState)(nil),        // 34: calltree.v1.CutState
 	(*Deposit)(nil),              // 35: calltree.ledger.v1.Deposit
-	(*LostSchedule)(nil),         // 36: calltree.ledger.v1.LostSchedule
-	(*wire.Placement)(nil),       // 37: calltree.v1.Placement
-	(*wire.HeldTimers)(nil),      // 38: calltree.v1.HeldTimers
-	(*Fates)(nil),                // 39: calltree.ledger.v1.Fates
-	(*Records)(nil),              // 40: calltree.ledger.v1.Records
-	(*Restart)(nil),              // 41: calltree.ledger.v1.Restart
-	(*Standing)(nil),             // 42: calltree.ledger.v1.Standing
-	(*Done)(nil),                 // 43: calltree.ledger.v1.Done
-	(*Missed)(nil),               // 44: calltree.ledger.v1.Missed
-	(*Telling)(nil),              // 45: calltree.ledger.v1.Telling
-	(*Tree)(nil),                 // 46: calltree.ledger.v1.Tree
-	(*Ask)(nil),                  // 47: calltree.ledger.v1.Ask
-	(*wire.PlannedHold)(nil),     // 48: calltree.v1.PlannedHold
-	(*wire.Firing)(nil),          // 49: calltree.v1.Firing
-	(*Call)(nil),                 // 50: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 51: calltree.v1.Fault
+	(*KnownDeposit)(nil),         // 36: calltree.ledger.v1.KnownDeposit
+	(*LostSchedule)(nil),         // 37: calltree.ledger.v1.LostSchedule
+	(*wire.Placement)(nil),       // 38: calltree.v1.Placement
+	(*wire.HeldTimers)(nil),      // 39: calltree.v1.HeldTimers
+	(*Fates)(nil),                // 40: calltree.ledger.v1.Fates
+	(*Records)(nil),              // 41: calltree.ledger.v1.Records
+	(*Restart)(nil),              // 42: calltree.ledger.v1.Restart
+	(*Standing)(nil),             // 43: calltree.ledger.v1.Standing
+	(*Done)(nil),                 // 44: calltree.ledger.v1.Done
+	(*Missed)(nil),               // 45: calltree.ledger.v1.Missed
+	(*Telling)(nil),              // 46: calltree.ledger.v1.Telling
+	(*Tree)(nil),                 // 47: calltree.ledger.v1.Tree
+	(*Ask)(nil),                  // 48: calltree.ledger.v1.Ask
+	(*wire.PlannedHold)(nil),     // 49: calltree.v1.PlannedHold
+	(*wire.Firing)(nil),          // 50: calltree.v1.Firing
+	(*Call)(nil),                 // 51: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 52: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	2,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
@@ -4012,54 +4023,55 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	31, // 21: calltree.ledger.v1.Charter.skipped_versions:type_name -> calltree.v1.ContractVersion
 	34, // 22: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
 	35, // 23: calltree.ledger.v1.Charter.deposit:type_name -> calltree.ledger.v1.Deposit
-	36, // 24: calltree.ledger.v1.Charter.lost_schedule:type_name -> calltree.ledger.v1.LostSchedule
-	37, // 25: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
-	38, // 26: calltree.ledger.v1.Charter.held_timers:type_name -> calltree.v1.HeldTimers
-	26, // 27: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	28, // 28: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	6,  // 29: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	39, // 30: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	28, // 31: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	28, // 32: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
-	40, // 33: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
-	40, // 34: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
-	41, // 35: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
-	26, // 36: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
-	42, // 37: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
-	43, // 38: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
-	44, // 39: calltree.ledger.v1.Stream.missed:type_name -> calltree.ledger.v1.Missed
-	44, // 40: calltree.ledger.v1.Stream.own_missed:type_name -> calltree.ledger.v1.Missed
-	35, // 41: calltree.ledger.v1.Stream.deposit:type_name -> calltree.ledger.v1.Deposit
-	45, // 42: calltree.ledger.v1.Stream.telling:type_name -> calltree.ledger.v1.Telling
-	46, // 43: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 44: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 45: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	19, // 46: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 47: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 48: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	47, // 49: calltree.ledger.v1.Presence.asks:type_name -> calltree.ledger.v1.Ask
-	48, // 50: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	49, // 51: calltree.ledger.v1.Attempt.firing:type_name -> calltree.v1.Firing
-	48, // 52: calltree.ledger.v1.Attempt.orders:type_name -> calltree.v1.PlannedHold
-	50, // 53: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 54: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	51, // 55: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	0,  // 56: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	18, // 57: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	17, // 58: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	16, // 59: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	16, // 60: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	14, // 61: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
-	13, // 62: calltree.ledger.v1.Hold.edits:type_name -> calltree.ledger.v1.Edit
-	17, // 63: calltree.ledger.v1.Edit.before:type_name -> calltree.ledger.v1.Change
-	15, // 64: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
-	15, // 65: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
-	22, // 66: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	36, // 24: calltree.ledger.v1.Charter.known_deposits:type_name -> calltree.ledger.v1.KnownDeposit
+	37, // 25: calltree.ledger.v1.Charter.lost_schedule:type_name -> calltree.ledger.v1.LostSchedule
+	38, // 26: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
+	39, // 27: calltree.ledger.v1.Charter.held_timers:type_name -> calltree.v1.HeldTimers
+	26, // 28: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	28, // 29: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	6,  // 30: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	40, // 31: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	28, // 32: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	28, // 33: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
+	41, // 34: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
+	41, // 35: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
+	42, // 36: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
+	26, // 37: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
+	43, // 38: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
+	44, // 39: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
+	45, // 40: calltree.ledger.v1.Stream.missed:type_name -> calltree.ledger.v1.Missed
+	45, // 41: calltree.ledger.v1.Stream.own_missed:type_name -> calltree.ledger.v1.Missed
+	35, // 42: calltree.ledger.v1.Stream.deposit:type_name -> calltree.ledger.v1.Deposit
+	46, // 43: calltree.ledger.v1.Stream.telling:type_name -> calltree.ledger.v1.Telling
+	47, // 44: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 45: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 46: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	19, // 47: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 48: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 49: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	48, // 50: calltree.ledger.v1.Presence.asks:type_name -> calltree.ledger.v1.Ask
+	49, // 51: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	50, // 52: calltree.ledger.v1.Attempt.firing:type_name -> calltree.v1.Firing
+	49, // 53: calltree.ledger.v1.Attempt.orders:type_name -> calltree.v1.PlannedHold
+	51, // 54: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 55: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	52, // 56: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	0,  // 57: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
+	18, // 58: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	17, // 59: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	16, // 60: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	16, // 61: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	14, // 62: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
+	13, // 63: calltree.ledger.v1.Hold.edits:type_name -> calltree.ledger.v1.Edit
+	17, // 64: calltree.ledger.v1.Edit.before:type_name -> calltree.ledger.v1.Change
+	15, // 65: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
+	15, // 66: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
+	22, // 67: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }

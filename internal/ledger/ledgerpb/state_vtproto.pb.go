@@ -430,6 +430,20 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.KnownDeposits) > 0 {
+		for iNdEx := len(m.KnownDeposits) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.KnownDeposits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x15
+			i--
+			dAtA[i] = 0xca
+		}
+	}
 	if m.HeldTimers != nil {
 		size, err := m.HeldTimers.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3757,6 +3771,12 @@ func (m *Charter) SizeVT() (n int) {
 		l = m.HeldTimers.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.KnownDeposits) > 0 {
+		for _, e := range m.KnownDeposits {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6977,6 +6997,40 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 				m.HeldTimers = &wirepb.HeldTimers{}
 			}
 			if err := m.HeldTimers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 345:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownDeposits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownDeposits = append(m.KnownDeposits, &KnownDeposit{})
+			if err := m.KnownDeposits[len(m.KnownDeposits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -21,6 +21,9 @@ const RetiredKeys = 1024
 // DepositedTrees is how many of its fences and guesses a ledger has its peers keep, in case it loses them.
 const DepositedTrees = 2048
 
+// KnownDeposits is how many of its past deposits a ledger can tell from those of another history.
+const KnownDeposits = 1024
+
 // RevokedGrants is how many of the other grants that it has taken away a ledger has its peers keep.
 const RevokedGrants = 4096
 
