@@ -3,6 +3,7 @@ package validator
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -97,11 +98,36 @@ func (n *node) setAsideLost(aside string) error {
 			return cut.Cut.KeptEpoch <= header.Epoch && header.Epoch <= cut.Epoch && anchor.Beyond(cut, header)
 		})
 	}
-	if err := n.clear(aside, orderDir); err != nil || !lost(encoded) {
+	if err := n.clear(aside, orderDir); err != nil {
 		return err
 	}
-	n.Log.Warn("setting aside the history that the ledger's cut has lost", "moved_to", n.folder.path(archiveDir, aside))
-	return archive.SetAsideLost(n.folder.path(archiveDir), n.folder.path(archiveDir, aside), lost)
+	if lost(encoded) {
+		n.Log.Warn("setting aside the history that the ledger's cut has lost", "moved_to", n.folder.path(archiveDir, aside))
+		if err := archive.SetAsideLost(n.folder.path(archiveDir), n.folder.path(archiveDir, aside), lost); err != nil {
+			return err
+		}
+	}
+	return n.setAsideFork(cuts)
+}
+
+// setAsideFork moves all of a history that reaches a cut with another block than the cut has kept. Nothing shows where the two part.
+// One that ends earlier is checked once the blocks in between have been copied.
+func (n *node) setAsideFork(cuts []anchor.Header) error {
+	encoded, err := archive.LastHeader(n.folder.path(archiveDir))
+	last, malformed := anchor.Decode(encoded)
+	if err = errors.Join(err, malformed); err != nil || encoded == nil {
+		return err
+	}
+	for _, cut := range slices.Backward(cuts) { // A later cut that goes back as far takes the place of an earlier one.
+		if cut.Cut.KeptEpoch <= last.Epoch && last.Epoch <= cut.Epoch {
+			running := last.StateDigest[:min(len(last.StateDigest), sha256.Size)]
+			if last.Height+1 == cut.Height && !ledger.CutKeeps(cut.Header, running) {
+				return n.clear(asideName()+"-fork", archiveDir)
+			}
+			break
+		}
+	}
+	return nil
 }
 
 // leaveEpoch moves the state last, so that it begins again after a crash.

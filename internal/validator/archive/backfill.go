@@ -159,7 +159,8 @@ func (b *Backfill) Run(ctx context.Context) error {
 			sleep(ctx, pause)
 			continue
 		}
-		blocks := b.gather(ctx, missing)
+		anchors := b.judge.anchors(b.Archive)
+		blocks := b.gather(ctx, anchors, missing)
 		if len(blocks) == 0 {
 			b.survey(true)
 			if err := b.fillBelow(ctx, missing); err != nil {
@@ -169,7 +170,7 @@ func (b *Backfill) Run(ctx context.Context) error {
 			pause = min(2*pause, lastPatience)
 			continue
 		}
-		if err := b.keep(blocks); err != nil {
+		if err := b.keep(anchors, missing, blocks); err != nil {
 			return err
 		}
 		pause = firstPatience
@@ -181,7 +182,12 @@ func (b *Backfill) mayFill(missing gap) bool {
 	return !b.Full() && (missing.end > b.Archive.LocalFrom() || !b.Archive.awaitsStorage())
 }
 
-func (b *Backfill) keep(blocks []*nodepb.Archived) error {
+func (b *Backfill) keep(anchors *anchor.Prover, missing gap, blocks []*nodepb.Archived) error {
+	if blocks[0].GetHeight() == missing.first {
+		if err := b.disownFork(anchors, missing.first); err != nil {
+			return err
+		}
+	}
 	return errors.Join(b.Archive.prepend(blocks), b.Archive.trim())
 }
 
@@ -194,9 +200,10 @@ func (b *Backfill) fillBelow(ctx context.Context, unfilled gap) error {
 		if !more || !b.mayFill(missing) {
 			break
 		}
-		if blocks := b.gather(ctx, missing); len(blocks) == 0 {
+		anchors := b.judge.anchors(b.Archive)
+		if blocks := b.gather(ctx, anchors, missing); len(blocks) == 0 {
 			unfilled = missing
-		} else if err := b.keep(blocks); err != nil || time.Now().After(until) {
+		} else if err := b.keep(anchors, missing, blocks); err != nil || time.Now().After(until) {
 			return err
 		}
 	}
@@ -219,8 +226,7 @@ func sleep(ctx context.Context, length time.Duration) {
 }
 
 // gather returns a segment's worth of the last blocks of a gap, or as many as can be had.
-func (b *Backfill) gather(ctx context.Context, missing gap) (blocks []*nodepb.Archived) {
-	anchors := b.judge.anchors(b.Archive)
+func (b *Backfill) gather(ctx context.Context, anchors *anchor.Prover, missing gap) (blocks []*nodepb.Archived) {
 	for size := 0; size < segmentBytes && missing.first < missing.end; {
 		older := b.find(ctx, anchors, missing)
 		if len(older) == 0 {
