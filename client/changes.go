@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"iter"
+	"time"
 	"strings"
 
 	"harbourline.example/calltree/contract"
@@ -17,6 +18,8 @@ import (
 type ChangeRange struct {
 	// From is the cursor of a ChangedBlock, a read or a listing. Zero means the oldest changes that the validators keep.
 	From Cursor
+	// FromTime is the time of From's block, if it is known. With it, a LostCursorError allows for a cut that has kept a fork.
+	FromTime time.Time
 	// FromNow begins at the present instead.
 	FromNow bool
 	// Follow and ObserverAlone are as in Range.

@@ -43,6 +43,9 @@ func (r *changeReader) read(ctx context.Context, yield func(*ChangedBlock, error
 	if err == nil {
 		err = r.run(ctx, yield)
 	}
+	if err != nil && r.pilot != nil {
+		err = r.pilot.locator.resumingBeforeFork(ctx, r.FromTime, err)
+	}
 	if err != nil {
 		yield(nil, err)
 	}
@@ -146,6 +149,7 @@ func (r *changeReader) blocksOf(page *wire.ChangePage) (whole []*ChangedBlock) {
 			block.ListAgain = RulesChanged
 		}
 		whole, r.From, r.begun, r.anywhere = append(whole, block), at, nil, false
+		r.FromTime = block.At.Time
 	}
 	return whole
 }

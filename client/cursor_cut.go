@@ -112,5 +112,9 @@ func (c *Client) foreign(ctx context.Context, ledger string, cursor Cursor, why 
 	if lost := c.lostCursor(ledger, cursor); lost != nil {
 		return rejected(CodeForeignCursor, ledger, lost)
 	}
+	if cuts := c.Trust().Cuts(ledger); cursor.Mark != "" && c.Trust().LatestCut(ledger) > cursor.Cuts {
+		// The cut has kept a fork, and nothing shows where that began.
+		return rejected(CodeForeignCursor, ledger, &LostCursorError{cursor, cuts[len(cuts)-1], 1})
+	}
 	return rejected(CodeForeignCursor, ledger, fmt.Errorf("cursor %v is not of this ledger's history: %s", cursor, why))
 }

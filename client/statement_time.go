@@ -56,10 +56,7 @@ func (s *statement) locateTime(ctx context.Context, at time.Time) (Moment, error
 				timeOf(back.from).Format(time.RFC3339Nano), timeOf(back.to).Format(time.RFC3339Nano), back.from.Height))
 		}
 	}
-	headers, err := s.headers(ctx, present, &timeMs, func(h []*wire.Header) bool {
-		return len(h) == 1 && h[0].Height == 1 && h[0].TimeMs >= timeMs ||
-			len(h) == 2 && h[0].Height+1 == h[1].Height && h[1].Height <= present && h[0].TimeMs < timeMs && h[1].TimeMs >= timeMs
-	})
+	headers, err := s.firstAt(ctx, present, timeMs)
 	if err != nil {
 		return Moment{}, err
 	}

@@ -32,6 +32,9 @@ type feed struct {
 func (p *pass) follow(ctx context.Context, ledger string, from client.Cursor) *feed {
 	f := &feed{latest: time.Now()}
 	span := client.ChangeRange{From: from, Follow: true, Streams: true, ObserverAlone: slices.Contains(p.Alone, ledger)}
+	if from.Mark != "" {
+		span.FromTime = p.sieve.Lanes[ledger].Time
+	}
 	scoped := false
 	read := func() error {
 		span.FromNow = p.FromNow && span.From == client.Cursor{}
@@ -49,7 +52,7 @@ func (p *pass) follow(ctx context.Context, ledger string, from client.Cursor) *f
 					return ctx.Err()
 				}
 			}
-			span.From = block.At.Cursor
+			span.From, span.FromTime = block.At.Cursor, block.At.Time
 		}
 		return nil
 	}

@@ -42,7 +42,14 @@ export function checkUnmarked(courier: Courier, cursor: Cursor): void {
 /** Says why a ledger does not have a cursor's place. That may be a cut which the client has yet to see. */
 export async function foreignCursor(courier: Courier, cursor: Cursor, why: string): Promise<CalltreeError> {
   await courier.discovery.search();
-  return courier.trust.unaccepted(courier.ledger)?.failure() ?? lostCursor(courier, cursor) ?? foreign(courier, why);
+  const unaccepted = courier.trust.unaccepted(courier.ledger)?.failure();
+  return unaccepted ?? lostCursor(courier, cursor) ?? forkedCursor(courier, cursor) ?? foreign(courier, why);
+}
+
+/** A later cut that has not lost a cursor's height, and yet lacks its block, has kept a fork. Nothing shows where that began. */
+function forkedCursor({ trust, ledger }: Courier, [, mark, cuts]: Cursor): LostCursorError | undefined {
+  const latest = trust.cuts(ledger).at(-1);
+  return latest && mark.length > 0 && cutOf(latest).number > cuts ? new LostCursorError(ledger, cutOf(latest), true, 1n) : undefined;
 }
 
 function foreign({ ledger }: Courier, why: string): CalltreeError {

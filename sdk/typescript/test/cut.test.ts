@@ -131,6 +131,7 @@ test("a member learns what a cut has lost, and no reader skips or repeats an ent
   const gone: unknown = await ids(lost.next).catch((error: unknown) => error);
   assert.ok(gone instanceof LostCursorError && gone.code === "foreign_cursor");
   assert.deepEqual(await ids(gone.resume), news);
+  await assert.rejects(ids("2.1.0123456789abcdef"), { code: "foreign_cursor", resume: "1.0@1" }); // As if the cut had kept a fork.
   // A program with nothing else to do must live to be told.
   const lone = `import { Client, loadSigner, Trust } from ${JSON.stringify(import.meta.resolve("../src/index.js"))};
     const [checkpoint, key, from] = process.argv.slice(1);
