@@ -6,8 +6,8 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"iter"
-	"time"
 	"strings"
+	"time"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/request"

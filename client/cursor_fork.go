@@ -43,7 +43,7 @@ func (s *sources) resumingBeforeFork(ctx context.Context, read time.Time, err er
 	return rejected(CodeForeignCursor, s.ledger, &LostCursorError{lost.Cursor, lost.Cut, parted})
 }
 
-// firstAt returns the first header that has reached a time, after the one before it, if any. The block at a height has reached it.
+// firstAt returns the first header that has reached a time, after any before it. The block at a height has reached it.
 func (s *sources) firstAt(ctx context.Context, height uint64, timeMs int64) ([]*wire.Header, error) {
 	return s.headers(ctx, height, &timeMs, func(h []*wire.Header) bool {
 		return len(h) == 1 && h[0].Height == 1 && h[0].TimeMs >= timeMs ||

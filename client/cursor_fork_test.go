@@ -34,6 +34,7 @@ func TestAReaderOfChangesResumesBeforeTheKeptBlocksThatAreLaterThanItsOwn(t *tes
 		span := client.ChangeRange{From: must(client.ParseCursor("100.1.0123456789abcdef")), FromTime: began.Add(read)}
 		var err error
 		for _, err = range c.Changes(patient(t), alice, "cash", span) {
+			break
 		}
 		if lost, ok := errors.AsType[*client.LostCursorError](err); !ok || lost.Resume().String() != want {
 			t.Errorf("a reader of %v should resume at %s: %v", read, want, err)

@@ -13,7 +13,7 @@ import (
 // A ledger that has been put back makes other deposits under the same versions. So a returned deposit is from a lost block unless
 // the history that the cut kept knows it. Only one that is older than all that the ledger remembers goes by its version.
 //
-// The tag is remembered apart. A faulty peer could otherwise pass an outdated deposit off as lost, by changing a part with no tag.
+// The tag is remembered apart. A faulty peer could otherwise pass an old deposit off as lost, by changing a part with no tag.
 
 func knownDeposit(deposit *ledgerpb.Deposit, version uint64) *ledgerpb.KnownDeposit {
 	short := func(contents []byte) uint64 {

@@ -185,7 +185,7 @@ func TestNothingIsLeftBehindInSilence(t *testing.T) {
 		// Of use only with this consortium's signatures and certificates.
 		"#c #c/ #d/ #t/ #r/ #w/ version chain clock streams lanes rotation unsealed previous handovers enacted known cancelled",
 		"settled_at cut_epoch retired_keys resizing_from members_stored skipped_versions lost_commits deposit deposit_checked",
-		"has_lost refused_first serial_key checks_tags #lv/ #lc/ #ll/ #ls/ #lf/ #lt/ #lb/ #ln/",
+		"known_deposits has_lost refused_first serial_key checks_tags #lv/ #lc/ #ll/ #ls/ #lf/ #lt/ #lb/ #ln/",
 	}, " "))
 	for _, message := range []proto.Message{new(ledgerpb.Saved), new(ledgerpb.Charter), new(ledgerpb.PortBook)} {
 		fields := message.ProtoReflect().Descriptor().Fields()

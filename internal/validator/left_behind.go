@@ -110,7 +110,7 @@ func (n *node) setAsideLost(aside string) error {
 	return n.setAsideFork(cuts)
 }
 
-// setAsideFork moves all of a history that reaches a cut with another block than the cut has kept. Nothing shows where the two part.
+// setAsideFork moves all of a history that reaches a cut with another block than it has kept. Nothing shows where they part.
 // One that ends earlier is checked once the blocks in between have been copied.
 func (n *node) setAsideFork(cuts []anchor.Header) error {
 	encoded, err := archive.LastHeader(n.folder.path(archiveDir))

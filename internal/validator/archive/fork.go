@@ -11,7 +11,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// A cut may have kept a fork: the blocks of validators that were put back, at heights that this archive has from the lost history.
+// A cut may have kept a fork: blocks of validators that were put back, at heights that this archive has from the lost history.
 // If the archive ends below the cut, only the blocks in between can show that. So it is checked as a gap is closed.
 
 // disownFork sets aside all below a height if the block there does not lead to a cut. The prover has met the blocks above it.

@@ -49,7 +49,9 @@ export async function foreignCursor(courier: Courier, cursor: Cursor, why: strin
 /** A later cut that has not lost a cursor's height, and yet lacks its block, has kept a fork. Nothing shows where that began. */
 function forkedCursor({ trust, ledger }: Courier, [, mark, cuts]: Cursor): LostCursorError | undefined {
   const latest = trust.cuts(ledger).at(-1);
-  return latest && mark.length > 0 && cutOf(latest).number > cuts ? new LostCursorError(ledger, cutOf(latest), true, 1n) : undefined;
+  return latest && mark.length > 0 && cutOf(latest).number > cuts
+    ? new LostCursorError(ledger, cutOf(latest), true, 1n)
+    : undefined;
 }
 
 function foreign({ ledger }: Courier, why: string): CalltreeError {
