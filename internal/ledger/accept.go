@@ -41,7 +41,8 @@ func (l *waves) hasRoomFor(t *trial) bool {
 		bytes += presenceBytes
 	}
 	switch {
-	case t.mostKept > 0 && !quota.HasRoom(hold.Bytes, bytes, l.holds.Caps), slices.ContainsFunc(p.peers, t.mayCrowd):
+	case t.mostKept > 0 && (!quota.HasRoom(hold.Bytes, bytes, l.holds.Caps) || !l.shareOrPoolHas(p.forest, bytes)),
+		slices.ContainsFunc(p.peers, t.mayCrowd):
 		return false
 	case p.isRoot():
 		return (!t.fresh || !l.lacksPlace(p.Tree.Signers[0], 1)) && l.holds.Admits(&p.owner, nil, t.claims)

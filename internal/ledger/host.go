@@ -142,6 +142,7 @@ func (h *host) begin(kind byte, subject string) (answer []byte, replayed bool) {
 		if h.suspended {
 			h.unwind()
 		}
+		h.needRoom()
 		h.inside = true
 		return nil, false
 	}

@@ -39,7 +39,7 @@ func (h *host) Get(key string, lock contract.Lock) []byte {
 	case contract.Unlocked:
 		value = h.ledger.store.Get(h.fullKey(key))
 	case contract.ForUpdate:
-		value, verdict = h.ledger.taker.Read(h.owner(), h.at, h.fullKey(key), hold.Exclusive)
+		value, verdict = h.ledger.taker.Read(h.owner(), h.at, h.keyToEdit(key), hold.Exclusive)
 	default:
 		value, verdict = h.read(h.fullKey(key))
 	}
@@ -54,7 +54,7 @@ func (h *host) Put(key string, value []byte) {
 		h.refuseKeyOfLog(key)
 		h.checkValue(value)
 		h.keepFields(key, value)
-		h.obey(h.ledger.taker.Write(h.owner(), h.at, h.fullKey(key), hold.Record(value)), key)
+		h.obey(h.ledger.taker.Write(h.owner(), h.at, h.keyToEdit(key), hold.Record(value)), key)
 		h.end('p', key, nil, len(value))
 	}
 }
@@ -63,7 +63,7 @@ func (h *host) Delete(key string) {
 	if _, replayed := h.begin('d', key); !replayed {
 		h.refuseKeyOfLog(key)
 		h.keepFields(key, nil)
-		h.obey(h.ledger.taker.Write(h.owner(), h.at, h.fullKey(key), nil), key)
+		h.obey(h.ledger.taker.Write(h.owner(), h.at, h.keyToEdit(key), nil), key)
 		h.end('d', key, nil, 0)
 	}
 }

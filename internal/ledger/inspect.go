@@ -176,10 +176,11 @@ func (l *Ledger) holdsOf(chosen func(*presence) bool, shown func(*wire.HoldDetai
 	})
 	for _, p := range listed {
 		outside := porting{l.state}.holdsOutside(p)
+		signers, awaited := slices.Clone(p.Tree.Signers), waitingFor(p, outside) // All the tree's details share these.
 		add := func(detail *wire.HoldDetail) {
 			if shown(detail) {
-				detail.Root, detail.Signers, detail.Id = p.Tree.Root, slices.Clone(p.Tree.Signers), p.Tree.Id
-				detail.Serial, detail.WaitingFor = p.Tree.Serial, waitingFor(p, outside)
+				detail.Root, detail.Signers, detail.Id = p.Tree.Root, signers, p.Tree.Id
+				detail.Serial, detail.WaitingFor = p.Tree.Serial, awaited
 				details = append(details, detail)
 			}
 		}
@@ -223,7 +224,7 @@ func waitingFor(p *presence, outside []*wire.HoldDetail) string {
 	}
 	switch {
 	case len(awaited) > 0:
-		return strings.Join(awaited, ", and ")
+		return listAwaited(awaited)
 	case p.Attempt.GetReturned():
 		return "the votes of its participants"
 	case p.isRoot():

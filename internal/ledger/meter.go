@@ -62,6 +62,8 @@ type meter struct {
 	// served is what the lanes of each ledger have lately had.
 	served map[string]*int64
 	queued int
+	// requestBytes is the weight of the requests that are queued. Each lane has its own part of that.
+	requestBytes int
 	// disksFull says that this block runs no method.
 	disksFull bool
 }
@@ -71,6 +73,7 @@ type lane struct {
 	sourceServed *int64
 	jobs         jobs
 	bytes        int
+	requestBytes int
 	ended        bool
 	// lastSteps is what its latest job took. It is not saved, so no result may depend on it.
 	lastSteps int
@@ -194,12 +197,21 @@ func (m *meter) push(ln *lane, j *job) {
 	heap.Push(&ln.jobs, j)
 	ln.bytes += j.bytes
 	m.queued++
+	m.weigh(j, j.bytes)
+}
+
+func (m *meter) weigh(j *job, change int) {
+	if j.request != nil {
+		m.requestBytes += change
+		j.lane.requestBytes += change
+	}
 }
 
 func (m *meter) remove(j *job) {
 	heap.Remove(&j.lane.jobs, j.index)
 	j.lane.bytes -= j.bytes
 	m.queued--
+	m.weigh(j, -j.bytes)
 	if j.segment != nil {
 		j.segment.job, j.segment.Queued = nil, false
 	}

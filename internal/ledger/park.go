@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"fmt"
+	"iter"
+	"slices"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -16,6 +18,26 @@ func parkedKey(p *presence) string {
 	return fmt.Sprintf("%s%s/%016x", parkedPrefix, p.Tree.Root, p.Tree.Serial)
 }
 
+// pieceKey names one of the values in which a parked tree is stored.
+func pieceKey(p *presence, piece int) string {
+	if piece == 0 {
+		return parkedKey(p)
+	}
+	return fmt.Sprintf("%s/%x", parkedKey(p), piece)
+}
+
+// piecesOf yields the keys and values of a parked tree, in order.
+func (l *presences) piecesOf(p *presence) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for n := 0; ; n++ {
+			key := pieceKey(p, n)
+			if piece := l.store.Get(key); piece == nil || !yield(key, piece) {
+				return
+			}
+		}
+	}
+}
+
 // park stores a tree's holds and events, unless it still works or waits, or this sweep has stored enough.
 func (l *presences) park(p *presence) {
 	switch {
@@ -24,7 +46,13 @@ func (l *presences) park(p *presence) {
 	case l.parkedBytes < limits.ParkedBytes:
 		holds, _ := p.owner.Save()
 		key, stored := parkedKey(p), encode(&ledgerpb.Presence{Holds: holds, Events: p.events, Parked: true})
-		l.store.Set(key, stored)
+		pieceBytes := len(stored)
+		if l.has(rule.ParkedInPieces) {
+			pieceBytes = limits.ParkedPieceBytes
+		}
+		for n, piece := range slices.Collect(slices.Chunk(stored, pieceBytes)) {
+			l.store.Set(pieceKey(p, n), piece)
+		}
 		l.parkedBytes += len(key) + len(stored)
 		p.Parked = true
 		if l.has(rule.WorkIsMetered) {
@@ -45,13 +73,19 @@ const veryHeavyBytes = 1 << 20
 
 func (l *presences) unpark(p *presence) {
 	if p.Parked {
-		l.store.Delete(parkedKey(p))
+		for key := range l.piecesOf(p) {
+			l.store.Delete(key)
+		}
 		p.Parked, p.ParkAtMs = false, l.clock.ActiveMs+limits.CheckpointEveryMs
 		l.setAlarm(p)
 	}
 }
 
 func (l *presences) fetchParked(p *presence) {
-	stored := decodeStored(l.store.Get(parkedKey(p)), &ledgerpb.Presence{})
+	var pieces [][]byte
+	for _, piece := range l.piecesOf(p) {
+		pieces = append(pieces, piece)
+	}
+	stored := decodeStored(slices.Concat(pieces...), &ledgerpb.Presence{})
 	p.Holds, p.Events = stored.Holds, stored.Events
 }

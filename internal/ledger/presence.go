@@ -120,7 +120,7 @@ func (l *presences) enlist(p *presence) {
 // presenceBytes is about what a presence takes in memory when it has nothing else.
 const presenceBytes = 768
 
-// keep charges a tree for memory, unless its root's trees have too much already.
+// keep charges a tree for memory, unless there is no room for it.
 func (l *presences) keep(p *presence, bytes int) bool {
 	fits := l.hasRoomToKeep(p, bytes)
 	if fits {
@@ -134,7 +134,7 @@ func (l *presences) hasRoomToKeep(p *presence, bytes int) bool {
 		t.mostKept = max(t.mostKept, int(p.BytesKept)+bytes, 1)
 		return true
 	}
-	return p.account.Fits(hold.Bytes, bytes, l.holds.Caps)
+	return l.mayKeep(p, bytes)
 }
 
 // charge leaves the account to be charged when a trial is accepted.

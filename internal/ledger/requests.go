@@ -30,13 +30,15 @@ func (r *pendingRequest) key(member string) string {
 	return idKey(member, r.Id)
 }
 
+func (r *pendingRequest) weight() int { return requestWeight * (messageBytes + len(r.Query)) }
+
 // schedule runs a member's request or queues it, and reports false if there is no room for it.
 func (l *queries) schedule(member string, r *pendingRequest) bool {
 	switch ln := l.laneFor(l.name, member); {
 	case l.requested[r.key(member)]:
 	case l.prompt(ln):
 		l.runRequest(ln, r)
-	case l.queueFull(ln):
+	case l.queueFull(ln), !l.mayQueue(ln, r):
 		return false
 	default:
 		l.queueRequest(ln, r)
@@ -50,8 +52,7 @@ func (l *queries) queueRequest(ln *lane, r *pendingRequest) {
 	}
 	key := r.key(ln.Member)
 	l.requested[key] = true
-	size := requestWeight * (messageBytes + len(r.Query))
-	l.meter.push(ln, &job{age: tree.Age{Priority: r.Priority}, path: key, request: r, bytes: size})
+	l.meter.push(ln, &job{age: tree.Age{Priority: r.Priority}, path: key, request: r, bytes: r.weight()})
 }
 
 func (l *queries) runRequest(ln *lane, r *pendingRequest) {

@@ -19,12 +19,14 @@ import (
 )
 
 // Save returns all that the ledger keeps outside its store. The bytes are the same on every validator.
-func (l *Ledger) Save() []byte {
-	var presences []*presence
-	l.eachPresence(func(p *presence) { presences = append(presences, p) })
+func (l *Ledger) Save() []byte { return slices.Concat(l.SaveInParts()...) }
+
+// SaveInParts returns parts that are what Save returns when they are laid end to end. That spares a second copy of all that is
+// in flight.
+func (l *Ledger) SaveInParts() [][]byte {
 	// Encoded messages end to end are one message, and these parts of it are in the order of their fields.
 	parts := []func() []byte{l.encodeCharterAndStreams}
-	for some := range slices.Chunk(presences, savedTogether) {
+	for _, some := range l.groupPresences() {
 		parts = append(parts, func() []byte { return encodePresences(some) })
 	}
 	parts = append(parts, l.encodeCommitsAndLanes)
@@ -34,22 +36,25 @@ func (l *Ledger) Save() []byte {
 		n := (job + len(parts) - 1) % len(parts) // The last and the first take longest.
 		encoded[n] = parts[n]()
 	})
-	return l.concatenate(encoded)
+	return encoded
 }
 
-// concatenate spreads the copying too, since the first use of so much memory is slow.
-func (l *waves) concatenate(parts [][]byte) []byte {
-	starts := make([]int, len(parts)+1)
-	for n, part := range parts {
-		starts[n+1] = starts[n] + len(part)
-	}
-	whole := make([]byte, starts[len(parts)])
-	l.spread(len(parts), func(_, n int) { copy(whole[starts[n]:], parts[n]) })
-	return whole
-}
+// One thread encodes so many trees at a time, or fewer if they keep so many bytes. They stay in its cache from their sizing to
+// their encoding, and what it builds for that stays small.
+const savedTogether, savedTogetherBytes = 64, 1 << 20
 
-// savedTogether is how many trees one thread encodes at a time. They stay in its cache from their sizing to their encoding.
-const savedTogether = 64
+// groupPresences returns all the presences in order, in groups that are encoded together.
+func (l *Ledger) groupPresences() (groups [][]*presence) {
+	bytes := 0
+	l.eachPresence(func(p *presence) {
+		if len(groups) == 0 || len(groups[len(groups)-1]) == savedTogether || bytes >= savedTogetherBytes {
+			groups, bytes = append(groups, make([]*presence, 0, savedTogether)), 0
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], p)
+		bytes += int(p.BytesKept)
+	})
+	return groups
+}
 
 func (l *Ledger) encodeCharterAndStreams() []byte {
 	l.sealAll() // No other part needs to wait for that.

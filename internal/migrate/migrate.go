@@ -122,6 +122,22 @@ func (l *Ledger) Outbox() []ledger.Batch { return l.state().Outbox() }
 // Save returns what Open takes.
 func (l *Ledger) Save() []byte { return l.state().Save() }
 
+// SaveInParts returns what Save does, in parts.
+func (l *Ledger) SaveInParts() [][]byte {
+	if l.old != nil {
+		return [][]byte{l.old.Save()}
+	}
+	return l.core.SaveInParts()
+}
+
+// KeptBytes returns what undecided trees are charged for. Format 1 did not count that.
+func (l *Ledger) KeptBytes() int {
+	if l.old != nil {
+		return 0
+	}
+	return l.core.KeptBytes()
+}
+
 // Inspect sums up what the ledger has in flight.
 func (l *Ledger) Inspect() *wire.Inspection { return l.inspected().Inspect() }
 

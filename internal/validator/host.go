@@ -68,6 +68,7 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, delivered time.Ti
 		r.Executed(done.Work)
 	}
 	r.store.Crowded(r.driver.Crowding())
+	r.space.inFlight.Store(uint64(r.ledger.KeptBytes()))
 	if result.Checkpoint {
 		done.State = &checkpoint{
 			replica: r, writes: r.store.Freeze(), handovers: result.View.Handovers,
@@ -138,7 +139,9 @@ func (r *replica) archivedCertificates(from uint64, count int) (certificates []*
 // checkpoint is a driver.State.
 type checkpoint struct {
 	*replica
+	// record lacks what the ledger had in flight, which is in parts.
 	record      *nodepb.Checkpoint
+	parts       [][]byte
 	writes      *store.Frozen
 	syncArchive func() error
 	handovers   []*wire.Certificate
@@ -148,8 +151,8 @@ type checkpoint struct {
 func (c *checkpoint) Capture() (bytes int) {
 	c.executing.Lock()
 	defer c.executing.Unlock()
-	c.crew.Rush(func() { c.record.Saved = c.ledger.Save() })
-	return len(c.record.GetSaved())
+	c.crew.Rush(func() { c.parts = c.ledger.SaveInParts() })
+	return store.SizeOf(c.parts)
 }
 
 // Save keeps as many blocks as the state weighs, because replaying them is the cheaper way to catch up until then.
@@ -158,16 +161,17 @@ func (c *checkpoint) Save() (keep driver.Retention, err error) {
 	if err := c.syncArchive(); err != nil {
 		return keep, err
 	}
-	name := snapshot.Name(c.record.GetSaved())
+	name := snapshot.Name(c.parts...)
 	c.writes.Keeping = c.keeping()
-	if err := commit(c.store, c.writes, c.record); err != nil {
+	write := func(record ...[]byte) error { return c.store.Commit(c.writes, record...) }
+	if err := withParts(c.record, c.parts, write); err != nil {
 		return keep, err
 	}
 	c.noteBase(c.record.GetHeight(), name, c.writes.Changes)
 	if err := c.archive.Checkpointed(c.record.GetHeight()); err != nil {
 		return keep, fmt.Errorf("writing the archive: %w", err)
 	}
-	c.record.Saved = nil // The block may be referred to for some time yet.
+	c.parts = nil // The block may be referred to for some time yet.
 	c.savedEpoch.Store(uint64(len(c.handovers)))
 	if len(c.handovers) > c.epochNoted {
 		c.epochNoted = len(c.handovers)

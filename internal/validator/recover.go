@@ -182,16 +182,21 @@ func commit(state *store.Store, writes *store.Frozen, checkpoint *nodepb.Checkpo
 func withRecord(checkpoint *nodepb.Checkpoint, use func(record ...[]byte) error) error {
 	saved := checkpoint.GetSaved()
 	checkpoint.Saved = nil
+	defer func() { checkpoint.Saved = saved }()
+	return withParts(checkpoint, [][]byte{saved}, use)
+}
+
+// withParts is withRecord for a checkpoint that lacks what was in flight, and the parts of that.
+func withParts(checkpoint *nodepb.Checkpoint, saved [][]byte, use func(record ...[]byte) error) error {
 	head, err := proto.Marshal(checkpoint)
-	checkpoint.Saved = saved
 	if err != nil {
 		return err
 	}
-	if len(saved) > 0 {
+	if size := store.SizeOf(saved); size > 0 {
 		field := checkpoint.ProtoReflect().Descriptor().Fields().ByName("saved").Number()
-		head = protowire.AppendVarint(protowire.AppendTag(head, field, protowire.BytesType), uint64(len(saved)))
+		head = protowire.AppendVarint(protowire.AppendTag(head, field, protowire.BytesType), uint64(size))
 	}
-	return use(head, saved)
+	return use(append([][]byte{head}, saved...)...)
 }
 
 func (n *node) importState(ctx context.Context, state *store.Store) error {

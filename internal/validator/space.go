@@ -39,6 +39,8 @@ type space struct {
 	// steps is the work published since the last measurement, and due is raised when the next should not wait.
 	steps atomic.Int64
 	due   thread.Signal
+	// inFlight is what the undecided trees keep. The next checkpoint needs that much beside the reserve.
+	inFlight atomic.Uint64
 
 	mu     sync.Mutex
 	fullAt map[mesh.Key]time.Time
@@ -102,17 +104,25 @@ func isTight(disk vfs.DiskUsage, wanted uint64) bool {
 	return disk.AvailBytes < 2*reserveOf(disk, wanted)
 }
 
+// judge takes the disks of the folder's parts, and the reserve that they should have.
+func (s *space) judge(disks []vfs.DiskUsage, wanted uint64) (full, filling bool) {
+	for n, usage := range disks {
+		reserve, free := reserveOf(usage, wanted), usage.AvailBytes
+		if parts[n] == stateDir {
+			free -= min(free, s.inFlight.Load())
+		}
+		full, filling = full || free < reserve, filling || free < max(4*reserve, usage.TotalBytes/10)
+	}
+	return full, filling
+}
+
 func (r *replica) measureSpace() error {
 	disks, err := r.disks()
 	if err != nil {
 		return err
 	}
-	var full, filling bool
 	wanted := reserveBytes + r.store.DiskBytes()/4
-	for _, usage := range disks {
-		reserve := reserveOf(usage, wanted)
-		full, filling = full || usage.AvailBytes < reserve, filling || usage.AvailBytes < max(4*reserve, usage.TotalBytes/10)
-	}
+	full, filling := r.space.judge(disks, wanted)
 	othersFull := r.space.countFull(r.otherSeats()) > r.driver.View().Validators.Faulty()
 	r.space.othersFull.Store(othersFull)
 	r.space.tight.Store(isTight(disks[slices.Index(parts, archiveDir)], wanted))

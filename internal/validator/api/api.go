@@ -103,13 +103,15 @@ type Server struct {
 	surveying *turns
 	// A key has one list of holds, or one export, at a time, since each pins a copy of the past.
 	listing places
+	// listingLong is taken while a long list of holds is sent.
+	listingLong place
 }
 
 // New returns a server that has published nothing.
 func New(config Config) *Server {
 	s := &Server{
 		config: config, watchers: newWatchers(), reading: newTurns(), following: newTurns(), inspecting: newTurns(),
-		thawing: newTurns(), changing: newTurns(), surveying: newTurns(), showing: make(place, 1),
+		thawing: newTurns(), changing: newTurns(), surveying: newTurns(), showing: make(place, 1), listingLong: make(place, 1),
 	}
 	s.publishedAt.Store(new(time.Now()))
 	return s

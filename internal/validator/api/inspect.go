@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,7 +13,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// exportBytes is the size past which one part of an export is sent.
+// exportBytes is the size past which one part of an export, or of a list of holds, is sent.
 const exportBytes = 256 << 10
 
 // Inspect implements the service.
@@ -54,31 +53,6 @@ func outline(whole *wire.Inspection) *wire.Inspection {
 			Awaited: state.GetAwaited(), Splits: state.GetSplits(),
 		},
 	}
-}
-
-// Holds implements the service.
-func (s *Server) Holds(
-	ctx context.Context, req *connect.Request[wire.HoldsRequest], stream *connect.ServerStream[wire.HoldsResponse],
-) error {
-	if req.Msg.Id != "" && (req.Msg.Key != "" || req.Msg.Root != "") {
-		return connect.NewError(connect.CodeInvalidArgument, errors.New("an id cannot be combined with a key or a root"))
-	}
-	return s.list(ctx, req.Msg.Permit, "Holds", func(who viewer) error {
-		var holds []*wire.HoldDetail
-		err := s.inspecting.take(ctx, who.key, func() (err error) {
-			holds, err = s.config.Backend.Holds(ctx, req.Msg)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		for part := range slices.Chunk(holds, limits.APIHolds) {
-			if err := sendPart(ctx, s, who, stream, &wire.HoldsResponse{Holds: part}); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 // Export implements the service.

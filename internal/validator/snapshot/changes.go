@@ -3,6 +3,7 @@ package snapshot
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -25,7 +26,14 @@ const (
 )
 
 // Name identifies a checkpoint by what the ledger had in flight there, which includes its height and the digest of its state.
-func Name(saved []byte) []byte { return hashPart(saved) }
+// That may come in parts.
+func Name(saved ...[]byte) []byte {
+	hash := sha256.New()
+	for _, part := range saved {
+		hash.Write(part)
+	}
+	return hash.Sum(nil)
+}
 
 // step is the changes from one checkpoint to the next.
 type step struct {

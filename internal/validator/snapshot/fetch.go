@@ -94,11 +94,15 @@ type offer struct {
 // Fetch fills an empty store with a checkpoint at or above a height, and returns the record to commit with it.
 func (f *Fetcher) Fetch(ctx context.Context, atLeast uint64, state *store.Store) (*nodepb.Checkpoint, error) {
 	loader := sync.OnceValue(func() *store.Loader { return state.Load() })
-	record, err := f.fetch(ctx, nil, atLeast, func(_ *offer, _ uint32, part []byte) error { return loader().AddRun(part) })
+	record, err := f.fetch(ctx, nil, atLeast, func(_ *offer, _ uint32, part []byte) error { return loader().AddPiece(part) })
 	if record == nil {
 		return nil, err
 	}
-	return record, cmp.Or(loader().Flush(), err)
+	flushed := loader().Flush()
+	if errors.Is(flushed, store.ErrMalformedRun) && err != nil { // The download has ended between two pieces.
+		return record, err
+	}
+	return record, cmp.Or(flushed, err)
 }
 
 // fetch hands over the parts that follow the record, which it counts from 0.

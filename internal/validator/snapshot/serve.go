@@ -3,11 +3,13 @@ package snapshot
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/golang/snappy"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
@@ -44,6 +46,9 @@ type Server struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
+	// readingRecord is held while a whole record is in memory.
+	readingRecord sync.Mutex
+
 	mu     sync.Mutex
 	held   []*checkpoint // oldest first
 	pins   map[order.NodeKey]*pin
@@ -56,7 +61,10 @@ type Server struct {
 type checkpoint struct {
 	height uint64
 	state  *store.Snapshot
-	whole  parcel
+	// recordBytes is what its record takes of the disk. It is withdrawn once newer ones have taken its room.
+	recordBytes int64
+	withdrawn   bool
+	whole       parcel
 	// readers counts the parcels that are being described.
 	readers int
 }
@@ -77,11 +85,18 @@ func (p *parcel) since() []byte {
 
 type description struct {
 	vouch *nodepb.Vouch
-	saved [][]byte
-	// after holds the key before each run of keys. Changes have pieces instead.
-	after  [][]byte
+	// What the ledger had in flight is the last savedBytes of the record, and is read again for each of its parts.
+	savedBytes, savedParts int
+	// Changes have pieces instead of runs.
+	runs   []run
 	pieces []piece
 	took   time.Duration
+}
+
+// run is where one part lies: among the keys that follow one, past so many bytes.
+type run struct {
+	after   []byte
+	skipped int
 }
 
 type pin struct {
@@ -110,7 +125,8 @@ func NewServer(config Config) *Server {
 func (s *Server) Add(height uint64, state *store.Snapshot) (oldest uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.held = append(s.held, &checkpoint{height: height, state: state})
+	s.held = append(s.held, &checkpoint{height: height, state: state, recordBytes: state.RecordFileBytes()})
+	s.withdrawOld()
 	wanted := slices.Clone(s.pinnable())
 	for peer, p := range s.pins {
 		if s.lapsed(p) {
@@ -169,7 +185,26 @@ func (s *Server) Close() {
 	}
 }
 
-func (s *Server) pinnable() []*checkpoint { return s.held[max(0, len(s.held)-heldCheckpoints):] }
+// withdrawOld stops offering the checkpoints that there is no room for. A disk that is nearly full keeps only the last record.
+func (s *Server) withdrawOld() {
+	room := int64(heldRecordBytes)
+	if s.Cramped != nil && s.Cramped() {
+		room = 0
+	}
+	for age := range s.held {
+		c := s.held[len(s.held)-1-age]
+		room -= c.recordBytes
+		c.withdrawn = c.withdrawn || age >= heldCheckpoints || age > 0 && room < 0
+	}
+}
+
+func (s *Server) pinnable() []*checkpoint {
+	first := len(s.held)
+	for first > 0 && !s.held[first-1].withdrawn {
+		first--
+	}
+	return s.held[first:]
+}
 
 // list leaves out what others have pinned. Or else two liars could lure the asker to a height that it can never have.
 func (s *Server) list(to order.NodeKey, request *nodepb.Transfer) {
@@ -239,19 +274,10 @@ func (s *Server) parcelOf(c *checkpoint, steps []step) *parcel {
 
 func (s *Server) describe(c *checkpoint, steps []step) (*description, error) {
 	began := time.Now()
-	encoded, err := c.state.Record()
+	d, manifest := &description{}, &nodepb.Manifest{Height: c.height}
+	err := s.describeRecord(c, d, manifest)
 	if err != nil {
 		return nil, err
-	}
-	var record nodepb.Checkpoint
-	if err := proto.Unmarshal(encoded, &record); err != nil {
-		return nil, err
-	}
-	d := &description{saved: slices.Collect(slices.Chunk(record.GetSaved(), partBytes))}
-	format := limits.Written(ledger.FormatOf(record.GetSaved()))
-	manifest := &nodepb.Manifest{Version: format, Height: c.height, RecordParts: uint32(len(d.saved))}
-	for _, part := range d.saved {
-		manifest.Parts = append(manifest.Parts, hashPart(part)...)
 	}
 	if steps == nil {
 		err = s.describeState(c, d, manifest)
@@ -266,6 +292,39 @@ func (s *Server) describe(c *checkpoint, steps []step) (*description, error) {
 	return d, err
 }
 
+func (s *Server) describeRecord(c *checkpoint, d *description, manifest *nodepb.Manifest) error {
+	s.readingRecord.Lock()
+	defer s.readingRecord.Unlock()
+	record, err := c.state.Record()
+	if err != nil {
+		return err
+	}
+	saved, err := savedIn(record)
+	for part := range slices.Chunk(saved, partBytes) {
+		manifest.Parts = append(manifest.Parts, hashPart(part)...)
+		d.savedParts++
+	}
+	d.savedBytes, manifest.Version, manifest.RecordParts = len(saved), limits.Written(ledger.FormatOf(saved)), uint32(d.savedParts)
+	return err
+}
+
+// savedIn returns, without copying it, what the ledger had in flight at a checkpoint. That is the last field of its record.
+func savedIn(record []byte) ([]byte, error) {
+	wanted := new(nodepb.Checkpoint).ProtoReflect().Descriptor().Fields().ByName("saved").Number()
+	for len(record) > 0 {
+		number, _, size := protowire.ConsumeField(record)
+		if size < 0 || number == wanted && size < len(record) {
+			return nil, errors.New("the checkpoint's record is malformed")
+		}
+		if number == wanted {
+			saved, _ := protowire.ConsumeBytes(record[protowire.SizeTag(number):])
+			return saved, nil
+		}
+		record = record[size:]
+	}
+	return nil, nil
+}
+
 func (s *Server) describeState(c *checkpoint, d *description, manifest *nodepb.Manifest) (err error) {
 	for after, part := []byte(nil), []byte(nil); s.ctx.Err() == nil; {
 		var last []byte
@@ -273,8 +332,11 @@ func (s *Server) describeState(c *checkpoint, d *description, manifest *nodepb.M
 		if err != nil || len(part) == 0 {
 			return err
 		}
-		manifest.Parts = append(manifest.Parts, hashPart(part)...)
-		d.after, after = append(d.after, after), last
+		for n, piece := range slices.Collect(slices.Chunk(part, largestPart)) {
+			manifest.Parts = append(manifest.Parts, hashPart(piece)...)
+			d.runs = append(d.runs, run{after, n * largestPart})
+		}
+		after = last
 		if s.Crowding != nil {
 			time.Sleep(s.Crowding() / partsPerRest)
 		}
@@ -309,19 +371,22 @@ func (s *Server) fetch(peer order.NodeKey, wanted *nodepb.Part) {
 		return
 	}
 	index := int(wanted.GetIndex())
-	if p.reached <= index && index < len(p.saved)+len(p.after)+len(p.pieces) {
+	if p.reached <= index && index < p.savedParts+len(p.runs)+len(p.pieces) {
 		p.reached, p.reachedAt = index+1, time.Now()
 	}
 	var data []byte
 	switch {
-	case index < len(p.saved):
-		data = p.saved[index]
-	case index < len(p.saved)+len(p.after):
+	case index < p.savedParts:
+		left := p.savedBytes - index*partBytes
+		data = make([]byte, min(left, partBytes))
+		_ = p.state.ReadRecordEnd(data, left) // The peer finds that the part does not match.
+	case index < p.savedParts+len(p.runs):
 		// The store reports its own failure, and the peer finds that the part does not match.
-		s.buffer, _, _ = p.state.ReadRun(p.after[index-len(p.saved)], s.buffer, partBytes)
-		data = s.buffer
-	case index < len(p.saved)+len(p.pieces):
-		s.buffer, _ = p.pieces[index-len(p.saved)].read(p.steps, s.buffer)
+		at := p.runs[index-p.savedParts]
+		s.buffer, _, _ = p.state.ReadRun(at.after, s.buffer, partBytes)
+		data = s.buffer[min(at.skipped, len(s.buffer)):min(at.skipped+largestPart, len(s.buffer))]
+	case index < p.savedParts+len(p.pieces):
+		s.buffer, _ = p.pieces[index-p.savedParts].read(p.steps, s.buffer)
 		data = s.buffer
 	}
 	part := &nodepb.Part{Height: p.height, Index: wanted.GetIndex(), Data: snappy.Encode(nil, data)}

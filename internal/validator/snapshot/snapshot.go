@@ -30,6 +30,11 @@ const (
 	partBytes = 1 << 20
 	// heldCheckpoints is how many of the newest checkpoints can be pinned.
 	heldCheckpoints = 3
+	// heldRecordBytes is the most that their records take of the disk, unless the newest alone takes more.
+	heldRecordBytes = 256 << 20
+	// largestPart is where a run of keys is cut, even within a value. Earlier releases cannot join the pieces, so it is close to
+	// the most that they could take.
+	largestPart = mesh.MessageBytes - partBytes
 )
 
 // Config is what both ends of a transfer need.

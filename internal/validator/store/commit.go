@@ -27,7 +27,7 @@ func (s *Store) Commit(frozen *Frozen, record ...[]byte) (err error) {
 		err = s.writeTables(frozen, record)
 	}
 	if err == nil {
-		err = s.dropRecordFiles()
+		err = s.noteCommittedRecord()
 	}
 	return s.finish(frozen, err)
 }
@@ -43,7 +43,7 @@ func (s *Store) finish(frozen *Frozen, err error) error {
 }
 
 func (s *Store) writeBatch(l *layer, record [][]byte, sync *pebble.WriteOptions) error {
-	batch := s.db.NewBatchWithSize(l.bytes + min(sizeOf(record), recordFileBytes))
+	batch := s.db.NewBatchWithSize(l.bytes + min(SizeOf(record), recordFileBytes))
 	err := errors.Join(s.writeOwn(batch, record), l.writeTo(batch, func() error { return nil }))
 	if err != nil {
 		return errors.Join(err, batch.Close())

@@ -82,6 +82,7 @@ func openDisk(options Options) (*disk, error) {
 	files := cmp.Or(options.FS, vfs.Default)
 	d := newDisk(files, options.Dir, options.Log, options.Failed)
 	d.dropChanges()
+	dropStaleRecords(files, options.Dir)
 	fitting := min(max(FolderBytes(files, options.Dir)/statePerCache, leastCacheBytes), mostCacheBytes)
 	if options.MemoryBytes > 0 {
 		fitting = min(fitting, MostCacheBytes(options.MemoryBytes))
@@ -117,11 +118,19 @@ func openDisk(options Options) (*disk, error) {
 		return nil, err
 	}
 	d.db, d.settings = db, settings
-	if err := errors.Join(d.followChain(), d.findRecordFiles()); err != nil {
+	if err := d.resume(); err != nil {
 		return nil, errors.Join(err, d.close())
 	}
 	d.weighFilters()
 	return d, nil
+}
+
+// resume finds out where the last process left off.
+func (d *disk) resume() error {
+	if err := errors.Join(d.followChain(), d.listRecordFiles()); err != nil {
+		return err
+	}
+	return d.noteCommittedRecord()
 }
 
 // staggered returns from half of a size to all of it. A ledger's validators all write the same, so with the same

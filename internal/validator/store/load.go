@@ -11,6 +11,8 @@ type Loader struct {
 	tables
 	known filter
 	key   []byte
+	// unfinished is the start of a key and value that the next piece goes on with.
+	unfinished []byte
 }
 
 // Load returns a Loader, which must be flushed before the store is used or closed.
@@ -31,6 +33,9 @@ func (l *Loader) Add(key, value []byte) error {
 func (l *Loader) Flush() error {
 	if err := l.ingest(); err != nil {
 		return err
+	}
+	if len(l.unfinished) > 0 {
+		return ErrMalformedRun
 	}
 	return errors.Join(l.disk.addLink(&l.tables), l.ingest())
 }

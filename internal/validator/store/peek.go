@@ -38,9 +38,13 @@ func ReadThrough(dir string) error {
 	})
 }
 
+func (d *disk) openToRead() (*pebble.DB, error) {
+	return d.fuse.OpenPebble(d.dir, &pebble.Options{ReadOnly: true, Logger: d, FormatMajorVersion: pebble.FormatWALSyncChunks})
+}
+
 func readOnly(dir string, read func(d *disk, db *pebble.DB, record []byte) error) error {
 	d := newDisk(reading{vfs.Default}, dir, slog.New(slog.DiscardHandler), func(error) {})
-	db, err := d.fuse.OpenPebble(dir, &pebble.Options{ReadOnly: true, Logger: d, FormatMajorVersion: pebble.FormatWALSyncChunks})
+	db, err := d.openToRead()
 	if errors.Is(err, syscall.EAGAIN) {
 		return ErrInUse
 	}

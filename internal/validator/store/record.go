@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -10,8 +11,6 @@ import (
 	"io/fs"
 	"slices"
 	"strconv"
-	"strings"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,36 +29,17 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// recordFiles removes the files that no snapshot can refer to.
-type recordFiles struct {
-	mu sync.Mutex
-	// written are the numbers of the files that may exist.
-	written []uint64
-	// committed is the link of the last checkpoint, and held has what that was as each open snapshot was taken.
-	committed uint64
-	held      []uint64
-}
-
 func (d *disk) recordPath(link uint64) string {
 	return d.files.PathJoin(d.dir, recordFileKey+strconv.FormatUint(link, 10))
 }
 
-func (d *disk) findRecordFiles() error {
-	names, err := d.files.List(d.dir)
-	for _, name := range names {
-		if number, ok := strings.CutPrefix(name, recordFileKey); ok {
-			link, _ := strconv.ParseUint(number, 10, 64)
-			d.records.written = append(d.records.written, link)
-		}
-	}
-	d.records.committed = d.links
-	return err
-}
-
 // addRecord follows addLink.
 func (d *disk) addRecord(to writer, record [][]byte) error {
-	if sizeOf(record) < recordFileBytes {
+	if SizeOf(record) < recordFileBytes {
 		return errors.Join(to.Set([]byte(recordKey), slices.Concat(record...), nil), to.Delete([]byte(recordFileKey), nil))
+	}
+	if err := d.dropRecordFiles(); err != nil { // Snapshots may have been closed since the last commit.
+		return err
 	}
 	d.records.written = append(d.records.written, d.links)
 	file, err := d.files.Create(d.recordPath(d.links), vfs.WriteCategoryUnspecified)
@@ -67,17 +47,18 @@ func (d *disk) addRecord(to writer, record [][]byte) error {
 		return err
 	}
 	description := describeRecord(d.links, record...) // A vfs.File may change what it is given to write.
+	buffered := bufio.NewWriterSize(file, recordFileBytes)
 	for _, part := range record {
-		_, failure := file.Write(part)
-		err = errors.Join(err, failure)
+		_, _ = buffered.Write(part) // Flush returns any error.
 	}
-	if err = errors.Join(err, file.Sync(), file.Close(), syncFolder(d.files, d.dir)); err != nil {
-		return err
+	if err = errors.Join(buffered.Flush(), file.Sync(), file.Close(), syncFolder(d.files, d.dir)); err != nil {
+		return errors.Join(err, d.files.RemoveAll(d.recordPath(d.links))) // It may have taken the last of the disk.
 	}
 	return errors.Join(to.Delete([]byte(recordKey), nil), to.Set([]byte(recordFileKey), description, nil))
 }
 
-func sizeOf(record [][]byte) (size int) {
+// SizeOf returns the size of a record that is in parts.
+func SizeOf(record [][]byte) (size int) {
 	for _, part := range record {
 		size += len(part)
 	}
@@ -101,10 +82,10 @@ func (d *disk) record(reader pebble.Reader) ([]byte, error) {
 	}
 	link := binary.BigEndian.Uint64(described)
 	var record []byte
-	file, err := d.files.Open(d.recordPath(link))
+	size, err := d.recordFileSize(link)
 	if err == nil {
-		record, err = io.ReadAll(file)
-		err = errors.Join(err, file.Close())
+		record = make([]byte, size) // A buffer that grew would take several times as much.
+		err = d.readRecordFile(link, record, 0)
 	}
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(describeRecord(link, record), described) {
 		err = fmt.Errorf("%w: %s is missing or has changed", ErrDamaged, d.recordPath(link))
@@ -113,6 +94,23 @@ func (d *disk) record(reader pebble.Reader) ([]byte, error) {
 		return nil, d.fail(err)
 	}
 	return record, nil
+}
+
+func (d *disk) recordFileSize(link uint64) (int64, error) {
+	info, err := d.files.Stat(d.recordPath(link))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (d *disk) readRecordFile(link uint64, into []byte, offset int64) error {
+	file, err := d.files.Open(d.recordPath(link))
+	if err != nil {
+		return err
+	}
+	_, err = io.ReadFull(io.NewSectionReader(file, offset, int64(len(into))), into)
+	return errors.Join(err, file.Close())
 }
 
 func (d *disk) read(reader pebble.Reader, key string) ([]byte, error) {
@@ -124,36 +122,4 @@ func (d *disk) read(reader pebble.Reader, key string) ([]byte, error) {
 		return nil, d.fail(err)
 	}
 	return cloneValue(value), closer.Close()
-}
-
-// hold takes a snapshot, and keeps its record until release is called.
-func (d *disk) hold() (stored *pebble.Snapshot, release func()) {
-	r := &d.records
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	link := r.committed
-	r.held = append(r.held, link)
-	return d.db.NewSnapshot(), func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		at := slices.Index(r.held, link)
-		r.held = slices.Delete(r.held, at, at+1)
-	}
-}
-
-// dropRecordFiles follows a commit. A snapshot that was taken during one may be of that one, and not of the one it holds.
-func (d *disk) dropRecordFiles() (err error) {
-	r := &d.records
-	r.mu.Lock()
-	r.committed = d.links
-	held := slices.Clone(r.held)
-	r.mu.Unlock()
-	r.written = slices.DeleteFunc(r.written, func(link uint64) bool {
-		if link == d.links || slices.Contains(held, link) || slices.Contains(held, link-1) {
-			return false
-		}
-		err = errors.Join(err, d.files.RemoveAll(d.recordPath(link)))
-		return true
-	})
-	return err
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -19,18 +20,32 @@ func (s *Snapshot) ReadRun(after, buffer []byte, size int) (run, last []byte, er
 	return run, last, err
 }
 
+// ErrMalformedRun means that a run ends within a key or a value.
+var ErrMalformedRun = errors.New("a run of keys is malformed")
+
 // AddRun takes the keys of a run.
 func (l *Loader) AddRun(run []byte) error {
-	for len(run) > 0 {
-		key, keyBytes := protowire.ConsumeBytes(run)
-		value, valueBytes := protowire.ConsumeBytes(run[max(keyBytes, 0):])
+	if err := l.AddPiece(run); err != nil || len(l.unfinished) == 0 {
+		return err
+	}
+	return ErrMalformedRun
+}
+
+// AddPiece is AddRun for runs that have been cut anywhere. The pieces must come in order.
+func (l *Loader) AddPiece(piece []byte) error {
+	if len(l.unfinished) > 0 {
+		piece = append(l.unfinished, piece...)
+	}
+	for {
+		key, keyBytes := protowire.ConsumeBytes(piece)
+		value, valueBytes := protowire.ConsumeBytes(piece[max(keyBytes, 0):])
 		if keyBytes < 0 || valueBytes < 0 {
-			return errors.New("a run of keys is malformed")
+			l.unfinished = bytes.Clone(piece)
+			return nil
 		}
 		if err := l.Add(key, value); err != nil {
 			return err
 		}
-		run = run[keyBytes+valueBytes:]
+		piece = piece[keyBytes+valueBytes:]
 	}
-	return nil
 }

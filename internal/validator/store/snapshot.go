@@ -4,16 +4,18 @@ import "github.com/cockroachdb/pebble/v2"
 
 // Snapshot is the state as it was at one moment. It is safe for concurrent use.
 type Snapshot struct {
-	disk    *disk
-	stored  *pebble.Snapshot
-	layers  []*layer
-	release func()
+	disk   *disk
+	stored *pebble.Snapshot
+	layers []*layer
+	// recordFile is the number of the file that has its record, if one has.
+	recordFile uint64
+	release    func()
 }
 
 // Snapshot returns the last committed checkpoint.
 func (s *Store) Snapshot() *Snapshot {
-	stored, release := s.hold()
-	return &Snapshot{disk: s.disk, stored: stored, release: release}
+	stored, recordFile, release := s.hold()
+	return &Snapshot{disk: s.disk, stored: stored, recordFile: recordFile, release: release}
 }
 
 // Present returns the state with every write so far, committed or not.
@@ -26,6 +28,22 @@ func (s *Store) Present() *Snapshot {
 // Record returns the record of the last checkpoint that the snapshot includes.
 func (s *Snapshot) Record() ([]byte, error) {
 	return s.disk.record(s.stored)
+}
+
+// RecordFileBytes returns the space that the snapshot's record takes outside the state.
+func (s *Snapshot) RecordFileBytes() int64 {
+	size, _ := s.disk.recordFileSize(s.recordFile) // A small record has no file.
+	return size
+}
+
+// ReadRecordEnd fills a buffer from the record, beginning so many bytes before its end. It does not check what it reads.
+func (s *Snapshot) ReadRecordEnd(buffer []byte, beforeEnd int) error {
+	if s.recordFile != noRecordFile {
+		return s.disk.readRecordFile(s.recordFile, buffer, s.RecordFileBytes()-int64(beforeEnd))
+	}
+	record, err := s.Record()
+	copy(buffer, record[max(len(record)-beforeEnd, 0):])
+	return err
 }
 
 // Scan is Store.Scan, except that it returns a failure.
