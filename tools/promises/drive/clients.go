@@ -131,6 +131,11 @@ func (c *clients) await(ctx context.Context, via *client.Client, call *record.Ca
 	send := c.begin(call)
 	pending := via.Submit(request)
 	outcome, err := pending.Saved(ctx)
+	for awaitsPorts(outcome) && ctx.Err() == nil { // The manual says to keep the id, and to send it again later.
+		time.Sleep(time.Second)
+		pending = via.Submit(request)
+		outcome, err = pending.Saved(ctx)
+	}
 	send.Saved = time.Now()
 	send.Verdict, send.Code, send.Reason = classify(err)
 	if failure, ok := errors.AsType[*client.Error](err); ok {
@@ -143,6 +148,10 @@ func (c *clients) await(ctx context.Context, via *client.Client, call *record.Ca
 		send.Applied = time.Now()
 	}
 	return send
+}
+
+func awaitsPorts(outcome *client.Outcome) bool {
+	return outcome != nil && outcome.Status == wire.Status_STATUS_TOO_OLD && outcome.Standing.GetFault() != nil
 }
 
 // drafted has each co-signer sign a file, and leaves only the submitter to sign.

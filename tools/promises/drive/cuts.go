@@ -102,12 +102,13 @@ func (r *run) reopen(ctx context.Context, closed []string) error {
 	return nil
 }
 
-// release puts back to work what the cuts of some ledgers have stopped: their timers, their delegates and the port.
+// release puts back to work what the cuts of some ledgers have stopped: timers there and on their peers, their
+// delegates and the port.
 func (r *run) release(ctx context.Context, opened []string) error {
-	if err := errors.Join(r.releaseTimers(ctx, opened), r.review(ctx, opened)); err != nil {
+	if err := errors.Join(r.releaseTimers(ctx, ledgers), r.repairPort(ctx)); err != nil {
 		return err
 	}
-	return r.repairPort(ctx)
+	return errors.Join(r.takeClaims(ctx, opened), r.review(ctx, opened))
 }
 
 // enact has a proposal drafted, approved and enacted.
@@ -155,7 +156,6 @@ func (r *run) collectLosses(ctx context.Context) error {
 	r.askAfterLosses(ctx)
 	r.askBookings(ctx)
 	err := errors.Join(r.catchUp(ctx), r.closeFeeds(ctx))
-	r.sendSplitsAgain(ctx, false) // Their roots name them only now, which adds to the histories that have just been compared.
 	for _, folder := range must(filepath.Glob(r.Validators)) {
 		err = errors.Join(err, r.noteStops(filepath.Base(folder), folder))
 	}
@@ -178,24 +178,8 @@ func (r *run) askAfterLosses(ctx context.Context) {
 		}
 		if split[call.Name()] != nil && r.Cuts {
 			r.expect(record.Atomic, call.Name(), "split", "whole")
-		}
-	}
-	r.sendSplitsAgain(ctx, true)
-}
-
-// sendSplitsAgain sends either the splits that their roots have named, or those that only the port's ledger has.
-func (r *run) sendSplitsAgain(ctx context.Context, knownToRoot bool) {
-	split := record.Splits(r.record.History)
-	for _, call := range r.calls {
-		namers := split[call.Name()]
-		if namers == nil || r.Cuts || call.Plan.Impostor {
-			continue
-		}
-		request := r.request(call, client.DefaultPatience)
-		root, _, _ := strings.Cut(request.Method, "/")
-		onlyPort := root != portLedger && !slices.ContainsFunc(namers, func(ledger string) bool { return ledger != portLedger })
-		if onlyPort != knownToRoot {
-			outcome, err := r.spare.Do(ctx, request)
+		} else if split[call.Name()] != nil && !call.Plan.Impostor {
+			outcome, err := r.spare.Do(ctx, r.request(call, client.DefaultPatience))
 			if outcome != nil && outcome.Status == wire.Status_STATUS_REFUSED {
 				r.expect(record.Named, "the new outcome of "+call.Name()+", which is split", "refused", "split")
 			}

@@ -2,7 +2,9 @@ package drive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"harbourline.example/calltree/port"
@@ -30,9 +32,38 @@ func (r *run) repairPort(ctx context.Context) error {
 	})
 }
 
-// repairsOf cancels the holds that the ledger has forgotten, and has it accept all that the outside system has done.
+// takeClaims has the operators of some ledgers wait for the port's ledger to say which of their lost calls it has paid, and take
+// its word.
+func (r *run) takeClaims(ctx context.Context, opened []string) error {
+	return drain(ctx, func(ctx context.Context) error {
+		for _, ledger := range opened {
+			seats, err := r.canvass(r.main, ledger).Inspect(ctx)
+			if err != nil {
+				return err
+			}
+			for _, seat := range seats {
+				for _, peer := range seat.GetPeers() {
+					if peer.Untold {
+						return fmt.Errorf("%s has not said to %s what it has paid", peer.Ledger, ledger)
+					}
+					if peer.Claims > 0 {
+						unsplit := fmt.Errorf("%s has not split what %s has paid", ledger, peer.Ledger)
+						return errors.Join(unsplit, r.enact(ctx, "reconciled", ledger, peer.Ledger))
+					}
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// repairsOf cancels the holds that the ledger has forgotten, has it accept all that the outside system has done, and names
+// the deals of that.
 func repairsOf(audit *connector.Audit) (flags []string) {
 	for _, finding := range audit.Findings {
+		if call := finding.Call; call != nil {
+			flags = append(flags, "--paid", fmt.Sprintf("%s/%s/%s", call.Root, strings.Join(call.Signers, "+"), call.ID))
+		}
 		switch hold := finding.Hold; {
 		case hold == nil:
 		case hold.State == port.Confirmed:
@@ -44,7 +75,7 @@ func repairsOf(audit *connector.Audit) (flags []string) {
 	if booked, confirmed := audit.Booked, audit.Confirmed; flags == nil && booked != confirmed {
 		flags = []string{"--lost", fmt.Sprintf("%d:%d", booked.Count-confirmed.Count, booked.Sum-confirmed.Sum)}
 	}
-	return append(flags, "--all-named") // The only lost calls that are sent again are those that a ledger has named as split.
+	return append(flags, "--all-named")
 }
 
 // askBookings asks after each payment whose commit the cuts have kept.

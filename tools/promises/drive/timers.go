@@ -56,8 +56,8 @@ func (r *run) withMark(a *author, ledger string, only step) []step {
 }
 
 // releaseTimers is done by operators who do not ask which removals have been lost.
-func (r *run) releaseTimers(ctx context.Context, opened []string) error {
-	for _, ledger := range opened {
+func (r *run) releaseTimers(ctx context.Context, among []string) error {
+	for _, ledger := range among {
 		seats, err := r.canvass(r.main, ledger).Inspect(ctx)
 		if err == nil && slices.ContainsFunc(seats, func(seat *wire.Inspection) bool { return seat.GetHeldTimers() != nil }) {
 			err = r.enact(ctx, "timers", ledger)
