@@ -21,13 +21,13 @@ var purchases = map[string]string{"b": "add n -1 ask x", "a": "add n -1 call b [
 func (w portWorld) buyInLostBlocks(root string) port.ID {
 	keptByRoot, kept := w.ledger(root).Checkpoint(), w.ledger("b").Checkpoint()
 	w.submit(w.call("fund", root, "open n add n 1"))
-	id := w.payFor("x", root, purchases[root])
+	id := w.payFor(root, purchases[root])
 	w.cutWithPort(root, keptByRoot, kept)
 	return id
 }
 
-func (w portWorld) payFor(id, root, script string) port.ID {
-	w.submit(w.call(id, root, script))
+func (w portWorld) payFor(root, script string) port.ID {
+	w.submit(w.call("x", root, script))
 	w.settle()
 	order := w.report("bob")[0].ID
 	w.carry()
@@ -240,6 +240,37 @@ func TestAnOrderThatIsOpenAtCutsKeepsItsDealUndecided(t *testing.T) {
 	}
 }
 
+func TestAnIDThatWasDrawnTwiceSplitsTheDealThatWasPaid(t *testing.T) {
+	for _, named := range []bool{true, false} {
+		t.Run(fmt.Sprint("named ", named), func(t *testing.T) {
+			w := newPortWorld(t)
+			b, old := w.ledger("b"), w.ledger("b").Checkpoint()
+			id := w.payFor("b", "ask x")
+			require.NoError(t, b.Restart(old))
+			w.submit(w.call("new", "b", "ask new"))
+			require.Equal(t, id, w.report("bob")[0].ID)
+			w.cutPortsLedger(b.Checkpoint())
+			w.carry()
+			if !named { // The operators take it for the open order's own payment.
+				require.Empty(t, w.enact("b", ordering(port.Confirm, id[:])))
+				w.carry()
+				require.Nil(t, w.audit(w.status().Review, true).Fault)
+				w.wantUndecided(w.sendAgain("x", "b", "ask x", 2))
+				return
+			}
+			w.account("bob", "b", "x")
+			require.Empty(t, w.enact("b", forgetting(id, "b")))
+			require.Equal(t, w.Tally(port.Confirmed), port.TallyOf(w.status().Booked))
+			require.Nil(t, w.audit(w.status().Review, true).Fault)
+			w.wantSplit(w.sendAgain("x", "b", "ask x", 2), "b")
+			w.sendAgain("new", "b", "ask new", 2)
+			w.carry()
+			w.wantCommitted("new")
+			require.Empty(t, w.outcomes["new"].DroppedBy)
+		})
+	}
+}
+
 const collection = "attempt due 1500 [ either [ add n -1 call b [ ask x ] ] [ put defaulted 1 ] ]"
 
 func TestAFiringThatAPortHasPaidNeverDefaults(t *testing.T) {
@@ -322,7 +353,7 @@ func TestANewFoundingWaitsForItsPorts(t *testing.T) {
 			old := newPortWorld(t)
 			exports := map[string]map[string]string{"a": old.exportOf("a"), "b": old.exportOf("b")}
 			old.submit(old.call("fund", root, "open n add n 1"))
-			id := old.payFor("x", root, script)
+			id := old.payFor(root, script)
 
 			w := portWorld{foundAgain(t, old.nowMs, exports), old.System}
 			w.run()

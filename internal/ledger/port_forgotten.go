@@ -47,7 +47,7 @@ func (l porting) checkForgotten(book *orders.Book, repair *wire.PortRepair) *wir
 		return l.fault(contract.Invalid, reason.NothingLostByCut, l.name)
 	}
 	for _, order := range repair.Forgotten {
-		if !l.isForgotten(book, port.ID(order.Id)) {
+		if !l.isForgotten(book, port.ID(order.Id)) && !l.mayBeDrawnTwice(book, order) {
 			return l.fault(contract.Invalid, reason.OrderNotForgotten, port.ID(order.Id))
 		}
 	}
@@ -58,6 +58,16 @@ func (l porting) checkForgotten(book *orders.Book, repair *wire.PortRepair) *wir
 func (l porting) isForgotten(book *orders.Book, id port.ID) bool {
 	_, open := book.Find(id)
 	return !open && wasDrawnInLostBlock(book, id) && l.lastBooking(book, id) != wire.Booking_BOOKING_BOOKED
+}
+
+// mayBeDrawnTwice reports whether a repair enters a split order as the payment of another deal than its own. That one
+// is then unpaid, and free to run again.
+func (l porting) mayBeDrawnTwice(book *orders.Book, order *wire.NamedOrder) bool {
+	e, open := book.Find(port.ID(order.Id))
+	if !l.weighsPaidCalls() || !open || !e.Open.Split || e.Verb() != port.Try && e.Verb() != port.Cancel || order.Root == "" {
+		return false
+	}
+	return order.Root != e.Open.Root || order.Signers[0] != e.Open.Signers[0] || order.Call != e.Open.Call
 }
 
 func wasDrawnInLostBlock(book *orders.Book, id port.ID) bool {
@@ -82,6 +92,9 @@ func (l *trees) enterForgotten(book *orders.Book, repair *wire.PortRepair) {
 	unnamed := weighs && ports.paysUnnamed(book, repair)
 	var booked []orders.Entry
 	for _, order := range repair.Forgotten {
+		if e, open := book.Find(port.ID(order.Id)); open {
+			book.Close(e)
+		}
 		ports.markBooking(book, port.ID(order.Id), wire.Booking_BOOKING_BOOKED)
 		book.Booked = port.TallyOf(book.Booked).With(port.ID(order.Id)).Message()
 		l.splitPaid(book, order)
@@ -111,6 +124,7 @@ func (l *trees) enterForgotten(book *orders.Book, repair *wire.PortRepair) {
 		if paid && e.Open.Root == "" && wasDrawnInLostBlock(book, e.ID()) { // An earlier repair took it for an orphan.
 			unnamed = weighs
 		} else if paid {
+			unnamed = unnamed || weighs && book.MayBeOfAnotherDeal(e)
 			l.splitPaid(book, &wire.NamedOrder{Id: id, Root: e.Open.Root, Signers: e.Open.Signers, Call: e.Open.Call})
 		}
 	}

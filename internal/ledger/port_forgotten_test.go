@@ -66,7 +66,7 @@ func TestAPortRefusesAnotherRootsDealThatItHasPaidInLostBlocks(t *testing.T) {
 // payInLostBlocks has the deal x of a root paid and booked, and then lost by that root and by the port's ledger.
 func (w portWorld) payInLostBlocks(root, script string) port.ID {
 	keptByRoot, kept := w.ledger(root).Checkpoint(), w.ledger("b").Checkpoint()
-	id := w.payFor("x", root, script)
+	id := w.payFor(root, script)
 	w.cutWithPort(root, keptByRoot, kept)
 	return id
 }

@@ -1,6 +1,6 @@
 # A deal that a port had paid in lost blocks was only refused
 
-**Found by** `tools/promises --only 13`, once, before format 7 was released.
+**Found by** `tools/promises --only 13`, once.
 
 **How it showed.** Cuts of both its root and the port's ledger lost a deal that the outside system had paid. After the repair, the port's ledger named it as split. Sent again,
 it was not paid twice, but it was refused as `unavailable`, which says that it has changed nothing and may work later.
@@ -8,7 +8,7 @@ it was not paid twice, but it was refused as `unavailable`, which says that it h
 **Fix.** A root that has had a cut decides the id as split when a participant answers `port_paid`, just as it does when a peer lists a lost commit. Every interface reads that
 outcome. A first fix had both SDKs reinterpret the refusal, which left the explorer, the inbox and the brief status wrong. It has been taken out.
 
-**What is left.** The root has no record of the id until the call is sent again. Telling it at the repair needs a message between ledgers.
+The port's ledger also tells the root of the id, which then [waits](../paid-calls-wait.md) in place of any other outcome.
 
-**Tests.** `TestNoDealThatCouldBeAnUnnamedPaymentIsPaid`, and `tools/faults/paid-deal-is-only-refused.sh`. `tools/promises` sends such calls again only after it has compared the
-histories, since each adds an entry at its root.
+**Tests.** `TestNoDealThatCouldBeAnUnnamedPaymentIsPaid`, and `tools/faults/paid-deal-is-only-refused.sh`. `tools/promises` sends every split call again before it compares the
+histories.

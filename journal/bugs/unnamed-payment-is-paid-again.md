@@ -1,11 +1,11 @@
 # A lost deal that no audit could name was paid again
 
-**Found by** `tools/faults/port-with-own-contract-pays-twice.sh`, which showed 300 paid for 200, before format 7 was released.
+**Found by** `tools/faults/port-with-own-contract-pays-twice.sh`, which showed 300 paid for 200, at 356aa418.
 
 **Cause.** A repair made a split of a lost deal only if the order's terms named it. That is not so on a chain, for a port with its own contract, or for a service that lists no terms.
 `--lost`, and `--confirm` of an id that only a lost block had drawn, accepted such a payment too.
 
-**Fix.** Once a repair accepts a lost payment without its deal, the port takes no deal that could be that one, until operators say `--all-named`. They name deals with `--paid`.
+**Fix.** From format 8, once a repair accepts a lost payment without its deal, [no call that could be that one is decided](../paid-calls-wait.md), until operators say `--all-named`. They name deals with `--paid`.
 A UUIDv7 from after the repair cannot be one, and nor can a deal of another root that has had no cut. A ledger that is founded again inherits the bar.
 
 | other option | why not |

@@ -50,10 +50,12 @@ type Finding struct {
 	Text string
 	// Booked is what the ledger has of an order that is Lost.
 	Booked *port.Booked
-	// Call is the terms of an order that is Forgotten, if they name its deal.
+	// Call is the terms of an order that is Forgotten, or was confirmed without the ledger's order, if they name its deal.
 	Call *port.Call
 	// HoldLost marks a Split whose deal has committed, and of which the outside system knows nothing. It can be placed again too.
 	HoldLost bool
+	// unordered marks a Split that the outside system has confirmed, although the ledger has not ordered that.
+	unordered bool
 }
 
 // FindingKind sorts findings by what must be done about them.
@@ -74,7 +76,7 @@ const (
 
 // Audit compares the port with everything in the outside system's own books. It changes nothing.
 func (w Witness) Audit(ctx context.Context) (*Audit, error) {
-	audit, err := w.audit(ctx, true)
+	audit, err := w.audit(ctx, thorough)
 	if err != nil || audit.Booked == audit.Confirmed {
 		return audit, err
 	}
@@ -84,7 +86,17 @@ func (w Witness) Audit(ctx context.Context) (*Audit, error) {
 	return audit, nil
 }
 
-func (w Witness) audit(ctx context.Context, thorough bool) (*Audit, error) {
+// depth is how much an audit checks.
+type depth int
+
+const (
+	routine depth = iota
+	// wary also compares the deals of the holds, which is for a witness that does not know what the ledger has been through.
+	wary
+	thorough
+)
+
+func (w Witness) audit(ctx context.Context, depth depth) (*Audit, error) {
 	place, err := w.Outside.Place(ctx)
 	if err != nil {
 		return nil, err
@@ -97,8 +109,8 @@ func (w Witness) audit(ctx context.Context, thorough bool) (*Audit, error) {
 	if err := w.checkPlace(status.GetPort().GetPlace(), place); err != nil {
 		return nil, err
 	}
-	inquiry := Inquiry{Through: lastDrawn(status), Thorough: thorough}
-	if thorough {
+	inquiry := Inquiry{Through: lastDrawn(status), Thorough: depth == thorough}
+	if inquiry.Thorough {
 		inquiry.Gaps = gapsOf(status.Drawn)
 	}
 	for _, o := range open {
@@ -121,6 +133,15 @@ func (w Witness) audit(ctx context.Context, thorough bool) (*Audit, error) {
 			return nil, err
 		}
 		if err := w.nameForgotten(ctx, audit, books.InGaps, inquiry.IDs); err != nil {
+			return nil, err
+		}
+		if depth >= wary {
+			err = w.compareHeld(ctx, audit, books.Held)
+		}
+		if depth == thorough && err == nil {
+			err = w.namePaid(ctx, audit)
+		}
+		if err != nil {
 			return nil, err
 		}
 		if len(audit.Findings) == 0 || !began.Before(caughtUp) {
@@ -234,12 +255,15 @@ func compare(status *wire.PortStatus, open []*wire.OpenOrder, books Books, drawn
 			const note = "an instruction was turned down, and counts as split until `propose port-repair --write-off %s`"
 			audit.Notes = append(audit.Notes, fmt.Sprintf(note, id))
 		}
-		if o.Split && verb == port.Try && port.State(o.Found) == port.Held {
+		if isPaidUnordered(status, o, state) {
+			text := "it is confirmed outside, and a cut has lost the commit of its deal"
+			if verb == port.Cancel {
+				text = "the ledger has cancelled it, and outside it is confirmed"
+			}
+			audit.Findings = append(audit.Findings, Finding{Kind: Split, Hold: &Hold{ID: id, State: state}, Text: text, unordered: true})
+		} else if o.Split && verb == port.Try && port.State(o.Found) == port.Held {
 			find(Split, &Hold{ID: id, State: state, Terms: terms[id]},
 				"its deal was undecided when the ledger was founded again, so a repair must confirm or cancel it")
-		}
-		if o.Split && verb == port.Try && port.State(o.Found) == port.Confirmed {
-			find(Split, &Hold{ID: id, State: state}, "it is confirmed outside, and a cut has lost the commit of its deal")
 		}
 		if text := contradiction(verb, port.State(o.Found), state); text != "" {
 			find(Split, &Hold{ID: id, State: state}, text)
@@ -272,8 +296,6 @@ func contradiction(verb port.Verb, reported, state port.State) string {
 		return fmt.Sprintf("its deal relies on a hold, and outside it is %v", state)
 	case verb == port.Confirm && !hasHold:
 		return fmt.Sprintf("its deal has committed, and outside it is %v", state)
-	case verb == port.Cancel && state == port.Confirmed:
-		return "the ledger has cancelled it, and outside it is confirmed"
 	}
 	return ""
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"slices"
 
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -38,8 +37,8 @@ func (w Witness) nameForgotten(ctx context.Context, audit *Audit, inGaps []Hold,
 		}
 		finding := Finding{Kind: Forgotten, Hold: &hold, Call: audit.callOf(hold.Terms)}
 		by := "its terms name no deal, so find that in your own records"
-		if call := finding.Call; call != nil {
-			by = fmt.Sprintf("%s submitted its deal to %s as %s", call.Signers[0], call.Root, call.ID)
+		if finding.Call != nil {
+			by = submission(finding.Call)
 		}
 		finding.Text = "it is confirmed outside, and a cut has lost it; " + by
 		audit.Findings = append(audit.Findings, finding)
@@ -56,8 +55,8 @@ func (a *Audit) callOf(terms []byte) *port.Call {
 	return call
 }
 
-// account names the deals that the outside system holds or has paid, and of which the ledger has lost all trace. It is nil if the
-// ledger has not asked, or if there may be others. The ledger itself knows the deals of its open orders.
+// account names the deals that the outside system holds or has paid, in blocks that the ledger has lost. It is nil if the
+// ledger has not asked, or if there may be others. The ledger itself knows the deals of the open orders that are only held.
 func (a *Audit) account() *wire.PortAccount {
 	if a.Status.GetUnheardMs() == 0 || len(a.Findings) == 0 || a.Unnamed() != (port.Tally{}) {
 		return nil
@@ -67,10 +66,14 @@ func (a *Audit) account() *wire.PortAccount {
 		if f.Kind == Problem {
 			return nil
 		}
-		if f.Kind != Forgotten && (f.Kind != Orphan || f.Hold.ID.DrawnBy(a.Status.Drawn)) {
+		call := f.Call
+		if f.Hold != nil && f.Hold.State == port.Held {
+			call = a.callOf(f.Hold.Terms)
+		}
+		needed := f.Kind == Forgotten || f.unordered || f.Kind == Orphan && !f.Hold.ID.DrawnBy(a.Status.Drawn)
+		if call == nil && !needed {
 			continue
 		}
-		call := a.callOf(f.Hold.Terms)
 		if call == nil || !request.ValidName(call.Root) ||
 			request.CheckCallRef(&wire.CallRef{Submitter: call.Signers[0], Id: call.ID}) != nil {
 			return nil

@@ -82,7 +82,7 @@ type Inquiry struct {
 	IDs []port.ID
 	// Thorough asks for every check, however long it takes. Without it, a running total will do for the tally.
 	Thorough bool
-	// Gaps are the stretches of ids before Through that the ledger does not know that it has drawn. Only a thorough inquiry has any.
+	// Gaps are the stretches of ids before Through whose confirmed holds are wanted. Only a thorough inquiry has any.
 	Gaps []Gap
 }
 

@@ -27,12 +27,13 @@ const (
 func (r *run) review(ctx context.Context) {
 	var noted []string
 	var known doubt
+	depth := wary
 	for ctx.Err() == nil {
 		began, breaks := time.Now(), r.breaks()
 		reviewing, cancel := context.WithTimeout(ctx, reviewTimeout)
-		audit, err := r.audit(reviewing, false)
-		if err == nil && audit.Status.GetUnheardMs() > 0 && audit.Booked != audit.Confirmed { // Only a thorough one names deals.
-			audit, err = r.audit(reviewing, true)
+		audit, err := r.audit(reviewing, depth)
+		if err == nil && isBeingAccounted(audit.Status) && len(audit.Findings) > 0 { // Only a thorough one names deals.
+			audit, err = r.audit(reviewing, thorough)
 		}
 		if errors.Is(err, ErrOtherPlace) {
 			audit, err = r.displaced(reviewing, err)
@@ -42,6 +43,9 @@ func (r *run) review(ctx context.Context) {
 		rest := max(reviewAgain, 2*time.Since(began))
 		if err == nil {
 			rest = max(reviewEvery, reviewRest*audit.reading)
+			if len(audit.Findings) == 0 {
+				depth = routine
+			}
 			r.assure(audit, breaks, rest)
 			r.testifyAndSearch(ctx, audit, &known)
 			for _, note := range audit.Notes {

@@ -52,9 +52,19 @@ func (b *Book) HasSuspects() bool { return len(b.earlier)+len(b.Suspected) > 0 }
 
 // Suspects reports whether the outside system may have paid a deal in lost blocks, going by its open orders and the witnesses.
 func (b *Book) Suspects(deal Deal) bool {
-	return slices.ContainsFunc(b.earlier[deal], isUnsettled) || slices.ContainsFunc(b.Suspected, func(named *wire.NamedOrder) bool {
+	return slices.ContainsFunc(b.earlier[deal], isUnsettled) || b.isNamed(deal)
+}
+
+func (b *Book) isNamed(deal Deal) bool {
+	return slices.ContainsFunc(b.Suspected, func(named *wire.NamedOrder) bool {
 		return deal == Deal{named.Root, named.Signers[0], named.Call}
 	})
+}
+
+// MayBeOfAnotherDeal reports whether the witnesses have yet to vouch that what the outside system has under an open order's id
+// is for that order's deal. A ledger that was put back before its cut has drawn ids of the lost history again.
+func (b *Book) MayBeOfAnotherDeal(e Entry) bool {
+	return e.Open.Root != "" && !b.IsAccountedFor() && !b.isNamed(Deal{e.Open.Root, e.Open.Signers[0], e.Open.Call})
 }
 
 // DoubtsRoot reports whether the outside system may have paid any deal of a root's that no repair has named.
