@@ -30,3 +30,8 @@ covered only by the ledger's own tests and by the folders.
 
 With `--from`, a devnet began in the format before the newest. Every script that gives it b4049aa6 would then have failed. Naming the format
 in each script was one option. The devnet instead asks the earlier binary, which keeps users' commands working.
+
+## One log that does not replay
+
+In one of the 11,369 logs a quorum approves a switch to format 8, which 356aa418 refuses as unknown and this release enacts. Every release
+has that difference from the one before. `approve` prevents it, since it checks that the approver's own validator knows the format.
