@@ -56,7 +56,7 @@ func (n *network) wantFurnished(c *client.Client, sales uint64, id string) {
 }
 
 func TestALedgerThatIsUpgradedBetweenItsCutAndItsReopeningOpens(t *testing.T) {
-	for name, switched := range map[string][]string{"in format 7": nil, "with its peer in format 8": {"b"}, "in format 8": {"a", "b"}} {
+	for name, switched := range map[string][]string{"format 7": nil, "peer in format 8": {"b"}, "format 8": {"a", "b"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := open(t, "closed-simplex-7")

@@ -1,11 +1,13 @@
 package blockpath
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"slices"
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -17,7 +19,9 @@ func TestAFullInboxHoldsNoCertificateThatWasNotChecked(t *testing.T) {
 	w := newWorld(t)
 	w.fx.each(func(v *validator) { v.dead = true })
 	leader, received := w.cash.seat(0), w.cash.Received("fx")
-	batches := append(slices.Repeat([][]byte{make([]byte, limits.BatchBytes)}, filling), []byte{1}, []byte{2}, []byte{3})
+	empty := encode(&ledgerpb.Batch{Version: limits.Version}) // It can be read however often it is repeated.
+	batches := slices.Repeat([][]byte{bytes.Repeat(empty, limits.BatchBytes/len(empty))}, filling)
+	batches = append(batches, empty, bytes.Repeat(empty, 2), bytes.Repeat(empty, 3))
 	leader.step(func() {
 		// send gives the batches from one place to another, under a header that covers some number of them.
 		send := func(seat int, signers uint32, from, to, covered int) {
