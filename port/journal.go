@@ -11,6 +11,9 @@ type Journal struct {
 // Booked is an order that an outside system has confirmed.
 type Booked struct {
 	Order ID `json:"order"`
+	// Turn rises with each confirm that the ledger orders, and is zero before format 8. Whatever an order's hold has taken was paid
+	// in by orders with earlier turns. Those may have been booked later, since an answer can be lost.
+	Turn uint64 `json:"turn,omitempty,string"`
 	// Root, Submitter and ID name its deal. They are empty if governance placed the order.
 	Root      string `json:"root,omitempty"`
 	Submitter string `json:"submitter,omitempty"`

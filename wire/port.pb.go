@@ -1318,7 +1318,9 @@ type OpenOrder struct {
 	Signers []string `protobuf:"bytes,5,rep,name=signers,proto3" json:"signers,omitempty"`
 	Call    string   `protobuf:"bytes,6,opt,name=call,proto3" json:"call,omitempty"`
 	// The ledger's time when the order was listed or answered.
-	SinceMs       int64 `protobuf:"varint,7,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	SinceMs int64 `protobuf:"varint,7,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	// From format 8 on, the port's cursor when its confirm was ordered. A repair carries lost orders out again by this.
+	Turn          uint64 `protobuf:"varint,9,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1405,6 +1407,13 @@ func (x *OpenOrder) GetCall() string {
 func (x *OpenOrder) GetSinceMs() int64 {
 	if x != nil {
 		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *OpenOrder) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
 	}
 	return 0
 }
@@ -1516,7 +1525,7 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"unnamed_ms\x18\xde\x02 \x01(\x03R\tunnamedMs\x12\x1e\n" +
 	"\n" +
 	"unheard_ms\x18\xae\x03 \x01(\x03R\tunheardMs\x12\x1d\n" +
-	"\tsuspected\x18\xaf\x03 \x01(\rR\tsuspected\"\xda\x01\n" +
+	"\tsuspected\x18\xaf\x03 \x01(\rR\tsuspected\"\xee\x01\n" +
 	"\tOpenOrder\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.calltree.v1.PortOrderR\x05order\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\rR\x05found\x12\x14\n" +
@@ -1525,7 +1534,8 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"\x06serial\x18\x04 \x01(\x06R\x06serial\x12\x18\n" +
 	"\asigners\x18\x05 \x03(\tR\asigners\x12\x12\n" +
 	"\x04call\x18\x06 \x01(\tR\x04call\x12\x19\n" +
-	"\bsince_ms\x18\a \x01(\x03R\asinceMs*s\n" +
+	"\bsince_ms\x18\a \x01(\x03R\asinceMs\x12\x12\n" +
+	"\x04turn\x18\t \x01(\x04R\x04turn*s\n" +
 	"\aBooking\x12\x17\n" +
 	"\x13BOOKING_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fBOOKING_PENDING\x10\x01\x12\x12\n" +

@@ -186,7 +186,7 @@ func (l porting) listEndings(p *presence, counted uint32) {
 			book.NoteWait(e, false, l.clock)
 			book.List(e, port.Cancel, l.clock)
 		case ask.Votes < counted:
-			book.List(e, port.Confirm, l.clock)
+			l.listEnding(book, e, port.Confirm)
 		default: // A root that is gone, or has lost blocks, may have certified a commit.
 			e.Doubtful = e.Doubtful || ask.Votes < p.Votes && (root.Expelled || root.Cuts > 0 && p.Failed)
 			book.List(e, port.Cancel, l.clock)

@@ -119,9 +119,10 @@ func (l porting) placeForGovernance(book *orders.Book, order *wire.PortOrder) {
 		e, open = book.Find(port.ID(order.Id))
 	}
 	if open {
-		book.List(e, port.Verb(order.Verb), l.clock)
+		l.listEnding(book, e, port.Verb(order.Verb))
 	} else {
 		e = book.Place(&wire.OpenOrder{Order: proto.CloneOf(order)}, l.clock)
+		l.noteTurn(e)
 	}
 	e.Doubtful, e.Queued = true, false
 }

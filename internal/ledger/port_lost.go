@@ -11,12 +11,26 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/orders"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/wire"
 )
 
 // The state has nothing of a booked order. So each goes into the witnesses' history with its deal and its terms, where an audit
 // finds those that an outside system has lost. Governance then has each carried out again, or gives it up.
+
+// listEnding lists a confirm or a cancel for an open order.
+func (l porting) listEnding(book *orders.Book, e orders.Entry, verb port.Verb) {
+	book.List(e, verb, l.clock)
+	l.noteTurn(e)
+}
+
+// noteTurn keeps a new confirm's place in the listing, which a cut or a split would take from its cursor.
+func (l porting) noteTurn(e orders.Entry) {
+	if e.Verb() == port.Confirm && l.has(rule.ConfirmsHaveTurns) {
+		e.Open.Turn = e.Cursor
+	}
+}
 
 // journalBytes ends one event of the journal.
 const journalBytes = 32 << 10
@@ -29,6 +43,9 @@ func (l porting) journal(book *orders.Book, booked []orders.Entry) {
 			data = fmt.Appendf(nil, `{"port":"%s","orders":[`, l.fullName(book))
 		}
 		data = fmt.Appendf(data, `{"order":"%s",`, e.ID())
+		if e.Open.Turn > 0 {
+			data = fmt.Appendf(data, `"turn":"%d",`, e.Open.Turn)
+		}
 		if deal := l.dealOf(book, e); deal.Root != "" {
 			data = fmt.Appendf(data, `"root":"%s","submitter":"%s","id":"%s",`, deal.Root, deal.Signers[0], deal.Call)
 			if others := slices.Concat(deal.Signers[1:], deal.Parties); len(others) > 0 {

@@ -49,7 +49,7 @@ func TestOnlyItsWitnessesHaveABookedOrdersTermsInTheirHistory(t *testing.T) {
 			require.NoError(t, json.Unmarshal(leaf.GetEvent().Data, &journal))
 		}
 	}
-	booked := port.Booked{Order: id, Root: "a", Submitter: "alice", ID: "x", Terms: []byte("x")}
+	booked := port.Booked{Order: id, Turn: 2, Root: "a", Submitter: "alice", ID: "x", Terms: []byte("x")}
 	require.Equal(t, port.Journal{Port: "b/s", Orders: []port.Booked{booked}}, journal)
 }
 

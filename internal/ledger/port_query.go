@@ -94,7 +94,9 @@ func (l porting) listOpen(book *orders.Book, query *wire.PortQuery, reply *wire.
 		if reply.More {
 			return
 		}
-		shown := &wire.OpenOrder{Order: &wire.PortOrder{Verb: order.Verb, Id: order.Id}, Found: e.Open.Found, Split: e.Open.Split}
+		shown := &wire.OpenOrder{
+			Order: &wire.PortOrder{Verb: order.Verb, Id: order.Id}, Found: e.Open.Found, Split: e.Open.Split, Turn: e.Open.Turn,
+		}
 		if !query.Brief {
 			shown = proto.CloneOf(e.Open)
 			shown.Serial = 0 // Whoever knows it can have a ledger abort the tree.

@@ -83,7 +83,7 @@ func (l witnessing) take(r portReport) {
 		}
 		switch state := port.State(answer.State); {
 		case r.book.IsTriedAgain(e): // If it has found no hold, the confirm shows that as a split.
-			r.book.List(e, port.Confirm, l.clock)
+			porting{l.state}.listEnding(r.book, e, port.Confirm)
 		case e.Stage() == orders.Trying:
 			l.answerTry(r.book, e, answer)
 		default:

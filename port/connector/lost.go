@@ -68,20 +68,22 @@ func (a *Audit) doubtedFrom() []byte {
 	return lowest[:]
 }
 
-// nameLost adds a finding for each booked order that the outside system lacks, in the order in which they were booked.
+// nameLost adds a finding for each booked order that the outside system lacks.
 func (w Witness) nameLost(ctx context.Context, audit *Audit) error {
-	s := &search{Witness: w, audit: audit, named: map[port.ID]bool{}}
+	s := &search{Witness: w, audit: audit, named: map[port.ID]*port.Booked{}}
 	s.pick = s.among
 	if err := s.backwards(ctx, func() bool { return audit.Unnamed() == port.Tally{} }); err != nil {
 		return err
 	}
 	// One that is still held must not be taken for an orphan, and cancelled.
-	audit.Findings = slices.DeleteFunc(audit.Findings, func(f Finding) bool { return f.Kind == Orphan && s.named[f.Hold.ID] })
+	audit.Findings = slices.DeleteFunc(audit.Findings, func(f Finding) bool { return f.Kind == Orphan && s.named[f.Hold.ID] != nil })
 	if audit.lacksConfirms(audit.bookedButLost()) {
 		audit.Notes = append(audit.Notes, "some lost orders are not in the history that this member can read: "+
 			"an auditor also sees those from before it was a witness, unless the validators have pruned them")
 	}
-	return nil
+	now, _, err := w.openOrders(ctx)
+	putInTurn(audit.Findings, now.GetOpen())
+	return err
 }
 
 // FindBooked returns what a port's journal says of those of some ids that are booked. It needs no outside system, and fails
@@ -138,7 +140,7 @@ func (s *search) backwards(ctx context.Context, done func() bool) error {
 type search struct {
 	Witness
 	audit *Audit
-	named map[port.ID]bool
+	named map[port.ID]*port.Booked
 	// pick is given the journal's orders, some thousands at a time.
 	pick func(context.Context, []port.Booked) ([]Finding, error)
 }
@@ -198,10 +200,14 @@ func (s *search) among(ctx context.Context, booked []port.Booked) (lost []Findin
 	bookings, err := s.bookings(ctx, lacking)
 	for _, b := range booked {
 		counted := bookings[b.Order] == wire.Booking_BOOKING_BOOKED || bookings[b.Order] == wire.Booking_BOOKING_DOUBTED
-		if !counted || s.named[b.Order] {
+		if !counted {
 			continue
 		}
-		s.named[b.Order] = true
+		if named := s.named[b.Order]; named != nil { // A repair has paid it again.
+			named.Turn = max(named.Turn, b.Turn)
+			continue
+		}
+		s.named[b.Order] = &b
 		by, state := "governance placed it", books.States[b.Order]
 		if b.Root != "" {
 			by = fmt.Sprintf("%s submitted its deal to %s as %s", b.Submitter, b.Root, b.ID)

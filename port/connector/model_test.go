@@ -52,6 +52,7 @@ type world struct {
 	breaks uint64
 	// journal has each booked id at a height of its own. History has none below kept, and counts those that it has yielded.
 	journal     []port.ID
+	turns       []uint64 // They go with the journal, if a test has given any.
 	kept        uint64
 	read        int
 	doubtedFrom []byte
@@ -223,6 +224,9 @@ func (w *world) History(_ context.Context, _ client.Signer, _ string, span clien
 		for height := first; height <= uint64(len(journal)); height++ {
 			id := journal[height-1]
 			booked := port.Booked{Order: id, Root: "title", Submitter: "alice", ID: fmt.Sprint("sale-", id.Count()), Terms: id[:]}
+			if w.turns != nil {
+				booked.Turn = w.turns[height-1]
+			}
 			data := must(json.Marshal(port.Journal{Port: "cash/core", Orders: []port.Booked{booked}}))
 			w.with(func() { w.read++ })
 			leaf := &wire.Leaf{Statement: &wire.Leaf_Event{Event: &wire.Event{Name: request.JournalEvent, Data: data}}}
