@@ -106,7 +106,7 @@ func (l *trees) abort(p *presence, fault *wire.Fault, trace []byte) {
 		fault = l.leftBehind(p.peers[behind])
 	}
 	if !contract.Retryable(fault.Code) {
-		fault = cmp.Or(l.whyUndecidable(p, false), fault)
+		fault = cmp.Or(l.whyUndecidable(p, false), l.whyNotMissing(p, fault), fault)
 	}
 	outcome := &wire.Outcome{Status: wire.Status_STATUS_REJECTED, Fault: ownFault(fault), Trace: extendTrace(l.traceSoFar(p), trace)}
 	outcome.Trace = p.abortedTrace(outcome.Trace)

@@ -74,6 +74,8 @@ func (e Estate) LeftBehind() []string {
 	count("Repaired orders of ports, whose deals it no longer names", len(keysWith(l.store, dealPrefix)),
 		"Tell the parties of those that are still open how they end")
 	count("Periods whose deals a cut has left unreconciled", e.unreconciledPeriods(), "Enter those deals and their ids by hand")
+	count("Calls that a peer says it has carried out, and that are undecided here", len(keysWith(l.store, claimPrefix)),
+		"Found that peer again from an export that has them as #applied/ lines, or add their ids by hand")
 	count("Rejections that a cut has barred", len(l.barredCalls)+len(l.barredIDs), "Their signers must not sign those ids again")
 	if l.unconfirmed() {
 		left = append(left, "The confirmation of its last cut. Lost blocks may have taken away anything that it allows.")

@@ -178,10 +178,10 @@ func TestNothingIsLeftBehindInSilence(t *testing.T) {
 		// Exported, or made again from what is.
 		"#used/ #i/ #o/ #port/ #inherited-port/ #inherited/ #logcuts/ #due/ #tried/ #sponsor/ retention ports cuts held_timers",
 		"port drawn booked stop review window heard_ms audits left_out cursor silent_at_ms answered entries revoked",
-		"doubts forgone unnamed_ms again unheard_ms accounts suspected #paid/ #applied/ #claimed/",
+		"doubts forgone unnamed_ms again unheard_ms accounts suspected #paid/ #applied/ #opened",
 		// Named as left behind.
 		"#delegate/ #revoked/ #holder/ #f/ #g/ #m/ #s/ #h/ #b/ #p/ #x/ #k/ #l/ #la/ #lu/ #lr/ #lm/ #lmp/ #lq/ presences committed",
-		"charter validators members limits contracts activations observers sites cut lost_schedule barred #deal/",
+		"charter validators members limits contracts activations observers sites cut lost_schedule barred #deal/ #claimed/",
 		// Of use only with this consortium's signatures and certificates.
 		"#c #c/ #d/ #t/ #r/ #w/ version chain clock streams lanes rotation unsealed previous handovers enacted known cancelled",
 		"settled_at cut_epoch retired_keys resizing_from members_stored skipped_versions lost_commits deposit deposit_checked",

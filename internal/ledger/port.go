@@ -30,6 +30,7 @@ import (
 //	port_lost.go     the outside system has lost orders that were booked
 //	port_forgotten.go a cut has lost deals that the outside system has carried out
 //	port_doubt.go    no call that may be such a deal is decided meanwhile
+//	port_unknown.go  a cut may have lost the port itself
 //	port_export.go   a ledger that is founded again takes it over
 
 // porting is the part of that which runs no segment.

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/orders"
@@ -26,6 +28,7 @@ const untilOpen = never
 
 // dateDoubts comes early in every block of an open ledger.
 func (l *losses) dateDoubts() {
+	l.noteOpened()
 	date := func(untilMs *int64) {
 		if *untilMs == untilOpen {
 			*untilMs = l.clock.TimeMs
@@ -41,7 +44,8 @@ func (l *losses) dateDoubts() {
 	}
 }
 
-// mayBeFromBefore reports whether an id may have been made by a time, which is zero for none. A UUIDv7 says when it was made.
+// mayBeFromBefore reports whether an id has no date, or one up to a time, which is zero for none.
+// A root knows more: see early_ids.go.
 func mayBeFromBefore(id string, untilMs int64) bool {
 	if untilMs == 0 {
 		return false
@@ -53,20 +57,21 @@ func mayBeFromBefore(id string, untilMs int64) bool {
 func (l *shared) weighsPaidCalls() bool { return l.cutsEver() > 0 && l.has(rule.PaidCallsWait) }
 
 // awaitedFor returns the word that an id of this ledger's waits for, as a refusal, or nil. A new one waits only if it is named.
-func (l *losses) awaitedFor(submitter, id string, isNew bool) *wire.Fault {
+func (l *ids) awaitedFor(submitter, id string, isNew bool) *wire.Fault {
 	if !l.weighsPaidCalls() {
 		return nil
 	}
+	deal := orders.Deal{Root: l.name, Submitter: submitter, ID: id}
 	for _, book := range l.ports {
 		if book.HasSuspects() {
 			l.inTurn() // Any input may end an open order.
 		}
-		if !isNew && mayBeFromBefore(id, book.UnsaidMs()) || book.Suspects(orders.Deal{Root: l.name, Submitter: submitter, ID: id}) {
+		if !isNew && l.mayBeOlder(submitter, id, book.UnsaidMs()) || book.Suspects(deal) {
 			return l.portUnavailable(book, reason.PortMayHavePaid)
 		}
 	}
 	for _, p := range l.peers {
-		if !isNew && mayBeFromBefore(id, p.Telling.GetAwaitedMs()) {
+		if !isNew && l.mayBeOlder(submitter, id, p.Telling.GetAwaitedMs()) {
 			return l.peerMayHavePaid(p)
 		}
 	}
@@ -80,7 +85,7 @@ func (l *losses) peerMayHavePaid(p *peer) *wire.Fault {
 }
 
 // doubtOf is awaitedFor, with the calls that a peer has named. Those may run, since that can show them to be the peer's.
-func (l *losses) doubtOf(submitter, id string, isNew bool) *wire.Fault {
+func (l *ids) doubtOf(submitter, id string, isNew bool) *wire.Fault {
 	if fault := l.awaitedFor(submitter, id, isNew); fault != nil {
 		return fault
 	}
@@ -91,7 +96,7 @@ func (l *losses) doubtOf(submitter, id string, isNew bool) *wire.Fault {
 }
 
 // whyUndecidable returns the refusal that must take the place of a tree's commit or rejection, or nil.
-func (l *losses) whyUndecidable(p *presence, commits bool) *wire.Fault {
+func (l *ids) whyUndecidable(p *presence, commits bool) *wire.Fault {
 	t := p.Tree
 	if t.DryRun || !l.weighsPaidCalls() && len(l.charter.HeldTimers.GetPeers()) == 0 {
 		return nil
@@ -118,11 +123,11 @@ func (l *losses) whyUndecidable(p *presence, commits bool) *wire.Fault {
 
 // veil returns what is said in place of an outcome that would deny such a call, or nil if the outcome may be shown. Programs
 // from before this rule take it for a call whose fate is not known, as long as it has no fault of its own.
-func (l *losses) veil(o *wire.Outcome) *wire.Outcome {
+func (l *ids) veil(o *wire.Outcome) *wire.Outcome {
 	if o.Status != wire.Status_STATUS_REFUSED && o.Status != wire.Status_STATUS_UNKNOWN || o.DryRun {
 		return nil
 	}
-	fault := l.doubtOf(o.Signers[0], o.Id, false)
+	fault := cmp.Or(l.doubtOf(o.Signers[0], o.Id, false), l.awaitsLostPort(o))
 	if fault == nil {
 		return nil
 	}
@@ -133,13 +138,13 @@ func (l *losses) veil(o *wire.Outcome) *wire.Outcome {
 }
 
 // veilFor is veil for a call that starts no tree. The id may be unknown.
-func (l *losses) veilFor(call *request.Call, used *usedID) *wire.Outcome {
+func (l *ids) veilFor(call *request.Call, used *usedID) *wire.Outcome {
 	if call.DryRun || !l.weighsPaidCalls() || used != nil && used.outcome.Status != wire.Status_STATUS_REFUSED {
 		return nil
 	}
 	outcome := unstarted(call, wire.Status_STATUS_UNKNOWN)
 	if used != nil {
-		outcome.Attempt = max(outcome.Attempt, used.outcome.Attempt)
+		outcome.Attempt, outcome.Fault = max(outcome.Attempt, used.outcome.Attempt), used.outcome.Fault
 	}
 	return l.veil(outcome)
 }

@@ -185,6 +185,7 @@ func TestOperatorsTakeOrDropAPeersClaims(t *testing.T) {
 			require.Empty(t, w.enact("b", repairing(repair)))
 			w.run()
 			require.EqualValues(t, 1000, w.ledger("a").Inspect().Peers[0].Claims)
+			require.Contains(t, fmt.Sprint(w.ledger("a").Estate().LeftBehind()), "undecided here: 1000.")
 			w.wantUndecided(w.sendAgain("999", "a", "put k 1", 1))
 			w.expect(map[string]bool{"a": false}, "k")
 			if expelled {

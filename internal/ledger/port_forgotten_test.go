@@ -102,7 +102,10 @@ func TestNoDealThatCouldBeAnUnnamedPaymentIsPaid(t *testing.T) {
 				require.Empty(t, w.enact("b", repairing(repair)))
 				w.carry()
 				for _, id := range []string{"x", "y", earlier} {
-					w.wantUndecided(w.sendAgain(id, root, script, 2))
+					outcome := w.sendAgain(id, root, script, 2)
+					w.wantUndecided(outcome)
+					cause := map[string]reason.Cause{"a": reason.PeerMayHavePaid, "b": reason.PortMayHavePaid}[root]
+					require.EqualValues(t, cause, outcome.Standing.Fault.Cause, id)
 				}
 				wantPaid := func(id, root, script string) {
 					w.sendAgain(id, root, script, 3)

@@ -33,7 +33,7 @@ func (l porting) change(proposed *wire.Port, scheme wire.Scheme) *wire.Fault {
 		book.EndSilence(l.clock)
 		return nil
 	}
-	l.ports = append(l.ports, orders.New(changed, l.cutsEver(), l.random.Uint64()))
+	l.ports = append(l.ports, l.newBook(changed))
 	slices.SortFunc(l.ports, func(a, b *orders.Book) int { return strings.Compare(a.Port.Name, b.Port.Name) })
 	return nil
 }

@@ -2,16 +2,13 @@ package ledger
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"encoding/json"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -36,14 +33,6 @@ func decodeTimer(stored hold.Value) *ledgerpb.SetTimer {
 	}
 	return decodeStored(stored.JSON(), &ledgerpb.SetTimer{})
 }
-
-// timerID is the same if a cut loses the tree that sets the timer, and that runs again.
-func timerID(t *ledgerpb.Tree, key string) string {
-	digest := identity.Hash("calltree timer", []byte(t.Root), []byte(t.Signers[0]), []byte(t.Id), []byte(key))
-	return request.TimerIDPrefix + hex.EncodeToString(digest[:20])
-}
-
-var timerIDs = regexp.MustCompile("^" + request.TimerIDPrefix + "[0-9a-f]{40}$")
 
 func validTimerName(name string) bool {
 	return name != "" && len(name) <= limits.TimerNameBytes && utf8.ValidString(name)
@@ -86,7 +75,7 @@ func (h *host) Schedule(name string, atMs int64, method string, args []byte, onR
 	}
 	key, before := on.lock(name)
 	set := &ledgerpb.SetTimer{
-		Id: timerID(t, key), DueMs: atMs, Method: method, Args: args, OnReject: onReject, Height: h.ledger.chain.Height,
+		Id: on.idFor(key, method), DueMs: atMs, Method: method, Args: args, OnReject: onReject, Height: h.ledger.chain.Height,
 		Parties: slices.Compact(slices.Sorted(slices.Values(parties))), Chained: t.Firing != nil, Sponsor: t.Signers[0],
 	}
 	on.weigh(set, before)

@@ -53,16 +53,23 @@ func (l *losses) mayBeUnlisted(id string) bool {
 }
 
 // isUnlisted is mayBeUnlisted for an id that may be known. A lost block may have committed a later attempt than a refused one.
-func (l *losses) isUnlisted(id string, used *usedID) bool {
-	return l.has(rule.UnlistedDoubted) && l.mayBeUnlisted(id) && (used == nil || used.outcome.Status == wire.Status_STATUS_REFUSED)
+func (l *ids) isUnlisted(id string, used *usedID) bool {
+	refused := used != nil && used.outcome.Status == wire.Status_STATUS_REFUSED
+	return l.has(rule.UnlistedDoubted) && l.mayBeUnlisted(id) && (used == nil || refused) ||
+		refused && l.isInherited(used.outcome.Signers[0], id)
+}
+
+// isInherited reports whether the ledger's predecessor may have used an id. A peer can say so after the id has been refused here.
+func (l *ids) isInherited(submitter, id string) bool {
+	return l.has(rule.PaidCallsWait) && l.usedByPredecessor(submitter, id)
 }
 
 // unlistedOutcome is what stands for such a call. Unless its date bars it for good, it says that the call may yet run.
-func (l *losses) unlistedOutcome(call *request.Call) *wire.Outcome {
+func (l *ids) unlistedOutcome(call *request.Call) *wire.Outcome {
 	outcome := unstarted(call, wire.Status_STATUS_TOO_OLD)
 	dateMs, dated := request.IDDate(call.Id)
 	bars := func(period *wire.Unlisted) bool { return dated && dateMs <= period.UntilMs && !period.Unheard }
-	if !slices.ContainsFunc(l.charter.Cut.Unlisted, bars) {
+	if !slices.ContainsFunc(l.charter.Cut.GetUnlisted(), bars) && !l.isInherited(call.Signers[0], call.Id) {
 		outcome.Standing = &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN} // Earlier clients would refuse a new field.
 	}
 	return outcome

@@ -127,12 +127,15 @@ func (s Sender) recallMark(ctx context.Context, c claim, o owner) (*client.Outco
 	defer cancel()
 	outcome, err := s.Client.Recall(ctx, s.callOf(c.call(mark{o, markBegun, c.marks[0].digest})))
 	if err == nil && outcome.Status == wire.Status_STATUS_TOO_OLD {
-		return nil, c.tooOld(o)
+		return nil, c.tooOld(o, outcome)
 	}
 	return outcome, err
 }
 
-func (c claim) tooOld(o owner) error {
+func (c claim) tooOld(o owner, outcome *client.Outcome) error {
+	if outcome != nil && request.AwaitsPorts(outcome.Outcome) {
+		return fmt.Errorf("%s cannot tell yet whether the name %s has been used: %w\n%s", o.ledger, c.name, outcome.Err(), runAgain)
+	}
 	return fmt.Errorf("%s cannot tell whether the name %s has been used (too_old). It takes no name while `health` says that it "+
 		"awaits `propose reconciled`. Otherwise the name is from before the consortium was founded again", o.ledger, c.name)
 }
@@ -214,7 +217,7 @@ func (s Sender) leave(ctx context.Context, c claim, marks []mark) error {
 		case failure != nil && failure.Code == client.CodeIDReused:
 			return c.takenAt(r.owner())
 		case failure != nil && failure.Code == client.CodeTooOld:
-			return c.tooOld(r.owner())
+			return c.tooOld(r.owner(), r.Outcome)
 		case r.Outcome != nil && errors.Is(r.Err, client.ErrRejected):
 			return nil
 		}

@@ -81,6 +81,8 @@ func (t *Tally) String() string {
 // isFinal reports whether running the file again could change no outcome.
 func (t *Tally) isFinal() bool { return t.open == 0 }
 
+const runAgain = "Run the same file again under the same name to finish it. No line can commit twice"
+
 func (t *Tally) verdict() error {
 	for _, outcome := range worstFirst {
 		switch first := t.firsts[outcome]; {
@@ -89,7 +91,7 @@ func (t *Tally) verdict() error {
 			return fmt.Errorf("%w\nLook in your own records for each line that is too_old. If `health` says that its ledger awaits "+
 				"`propose reconciled`, a run after that can pay the line. Otherwise no run does", first)
 		case outcome == view.Unknown || outcome == view.Refused:
-			return fmt.Errorf("%w\nRun the same file again under the same name to finish it. No line can commit twice", first)
+			return fmt.Errorf("%w\n%s", first, runAgain)
 		default:
 			return first
 		}

@@ -2,9 +2,12 @@ package batch
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/wire"
 )
 
 func TestABatchWithACommitThatItsRootHasForgottenIsNotKnown(t *testing.T) {
@@ -41,6 +44,21 @@ func TestABatchThatAwaitsBookingsIsFinishedOnlyByThem(t *testing.T) {
 		shown := tally.add(Result{Line: new(Line), Unbooked: c.unbooked})
 		if err := tally.verdict(); !errors.Is(err, c.verdict) || tally.isFinal() != c.final || shown.Booked != (c.unbooked == nil) {
 			t.Errorf("after %v, the verdict is %v", tally, err)
+		}
+	}
+}
+
+func TestALineOrANameThatWaitsForAPortIsNotGivenUp(t *testing.T) {
+	why := &wire.Fault{Code: "unavailable", Cause: string(reason.PortMayHavePaid), Details: []string{"a/core"}}
+	outcome := stated("a", &wire.Outcome{Status: wire.Status_STATUS_TOO_OLD, Standing: &wire.Outcome{Fault: why}})
+	tally := newTally(1, false)
+	tally.add(Result{Line: new(Line), Outcome: outcome, Err: outcome.Err()})
+	if tally.isFinal() {
+		t.Error("the run counts as finished")
+	}
+	for _, err := range []error{tally.verdict(), claim{}.tooOld(owner{"a", "x"}, outcome)} {
+		if !errors.Is(err, client.ErrUnknown) || !strings.Contains(err.Error(), "a/core") || !strings.Contains(err.Error(), runAgain) {
+			t.Errorf("the advice is %v", err)
 		}
 	}
 }

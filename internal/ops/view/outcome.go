@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/trace"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -127,7 +128,12 @@ type Hold struct {
 }
 
 // IsTooOld reports whether the ledger can never tell if the call ran. A contract may reject with the same code.
-func (o Outcome) IsTooOld() bool { return o.Outcome == Unknown && o.Code == client.CodeTooOld }
+func (o Outcome) IsTooOld() bool {
+	return o.Outcome == Unknown && o.Code == client.CodeTooOld && !o.Waits()
+}
+
+// Waits reports whether the ledger is still finding out if lost blocks have paid the call. It is to be sent again under its id.
+func (o Outcome) Waits() bool { return o.Certified != nil && request.AwaitsPorts(o.Certified.Outcome) }
 
 // DescribeUnjudged says what a dry run has taken for granted.
 func DescribeUnjudged(unjudged *client.Unjudged) string {

@@ -12,6 +12,12 @@ const RecordBytes = 8 << 10
 // ClaimedCalls is how many undecided calls one peer can say that it has carried out.
 const ClaimedCalls = 1 << 18
 
+// FreshIDMs is how near to its date a UUIDv7 must first arrive to count as new, soon after a cut.
+const FreshIDMs = 5000
+
+// LostPortsMs is how long operators have, once their ledger is open after a cut, to open again a port that the cut has lost.
+const LostPortsMs = 7 * 24 * 3600_000
+
 // LevelledBytes is how much of its records a block sends to one peer after a cut.
 const LevelledBytes = 512 << 10
 

@@ -21,6 +21,10 @@ var (
 var PeerMayHavePaid = define("peer_may_have_paid",
 	"ledger %s or one of its ports may have carried out this call in a lost block: keep its id until that is known")
 
+// PortMayBeLost is why a root does not reject a call for something that is missing. Its detail is the text of that rejection.
+var PortMayBeLost = define("port_may_be_lost",
+	"%s, but lost blocks may have had that, and paid this call through a port: keep its id until operators have put it back")
+
 // IsOfPort reports whether a refusal is a port's, and says nothing of that port's ledger.
 func (c Cause) IsOfPort() bool {
 	return slices.Contains([]Cause{

@@ -1,6 +1,7 @@
 package cuts
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -36,6 +37,8 @@ type deal struct {
 	slandered bool
 	// attested says that some ledger has named it as split on other grounds than the faulty peer's word.
 	attested bool
+	// uuid is empty unless the call has it as its id. It ends in the deal's number.
+	uuid string
 	// timer is nil if the call is the deal itself.
 	timer *timer
 }
@@ -70,6 +73,9 @@ func (w *world) addDeal() {
 	if w.Timers && w.chance(70) {
 		d.timer = w.newTimer()
 	}
+	if w.Founding && d.timer == nil && len(w.deals)%2 == 0 {
+		d.uuid = fmt.Sprintf("%08x-%04x-7000-8000-%012d", w.nowMs()>>16, w.nowMs()&0xffff, len(w.deals))
+	}
 	w.deals = append(w.deals, d)
 }
 
@@ -93,7 +99,15 @@ func (p *part) call(id string) *wire.Call {
 
 func (p *part) runs(state map[string]string) string { return state[contractName+"/runs/"+p.name] }
 
-func (w *world) deal(id string) *deal { return w.deals[must(strconv.Atoi(id))] }
+func (w *world) deal(id string) *deal { return w.deals[must(strconv.Atoi(numberOf(id)))] }
+
+// numberOf returns the number in a deal's UUIDv7, and any other id as it is.
+func numberOf(id string) string {
+	if _, dated := request.IDDate(id); dated {
+		return strconv.Itoa(must(strconv.Atoi(id[strings.LastIndex(id, "-")+1:])))
+	}
+	return id
+}
 
 func (w *world) calls(n *node, r *replica) (calls [][]byte) {
 	var deadlineMs uint32
@@ -103,7 +117,7 @@ func (w *world) calls(n *node, r *replica) (calls [][]byte) {
 	for _, d := range w.deals {
 		if root := d.parts[0]; root.at == n && (!d.answered && w.tick >= d.sendAt || d.answered && w.chance(1)) {
 			d.attempt, d.sendAt = d.attempt+1, w.tick+20
-			call := root.call(d.id)
+			call := root.call(cmp.Or(d.uuid, d.id))
 			call.DeadlineMs = deadlineMs
 			calls = append(calls, w.sign(r, call, d.attempt))
 			w.steal(n, r, call)

@@ -188,6 +188,7 @@ func (w *world) isBarredForGood(o *wire.Outcome) bool {
 
 // dealOf returns the deal that a tree is, or "" if the tree only sets a timer.
 func (w *world) dealOf(id string) string {
+	id = numberOf(id)
 	if _, err := strconv.Atoi(id); err == nil && w.deal(id).timer == nil {
 		return id
 	}

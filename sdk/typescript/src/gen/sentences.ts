@@ -174,6 +174,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "port_full": "port %s has as many orders as it can carry",
   "port_in_use": "port %s has been used, so its place and whether it checks certificates are fixed",
   "port_left_out": "port %s does not vouch for this asset, which is retired or cannot be audited",
+  "port_may_be_lost": "%s, but lost blocks may have had that, and paid this call through a port: keep its id until operators have put it back",
   "port_may_have_paid": "port %s may have carried out this call in a block that a cut has lost: keep its id until that is known",
   "port_needs_bls": "the outside system behind port %s can check only BLS certificates",
   "port_needs_format": "port %s can be used only if every ledger on the way from the root has format 7",

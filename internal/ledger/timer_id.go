@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
+)
+
+// A timer must get the same id if a cut loses the tree that sets it, and that runs again, since only the id shows that it has
+// fired. Its name, time and arguments may all come from a counter or the clock, and differ in that run. So the id says only which
+// call has set it, for which method, and how many timers that call had set for the method before.
+
+var timerIDs = regexp.MustCompile("^" + request.TimerIDPrefix + "[0-9a-f]{40}$")
+
+// timerPlaceDigits end an id, and are that count.
+const timerPlaceDigits = 8
+
+// idFor returns the id of a timer that the segment is setting.
+func (h timerHost) idFor(key, method string) string {
+	l, s := h.ledger, h.segment
+	t := s.presence.Tree
+	root, submitter, call := []byte(t.Root), []byte(t.Signers[0]), []byte(t.Id)
+	digest := identity.Hash("calltree timer", root, submitter, call, []byte(key))
+	byName := request.TimerIDPrefix + hex.EncodeToString(digest[:20])
+	// The lost blocks may have been of an earlier format.
+	if !l.has(rule.TimersKeepPlaces) || l.weighsPaidCalls() && h.isNamedAsLost(byName) {
+		return byName
+	}
+	digest = identity.Hash("calltree timer's place", root, submitter, call, []byte(l.name), []byte(s.contract), []byte(method))
+	stem := request.TimerIDPrefix + hex.EncodeToString(digest[:20-timerPlaceDigits/2])
+	return fmt.Sprintf("%s%0*x", stem, timerPlaceDigits, nextPlace(s.presence.events, stem))
+}
+
+// nextPlace reads the count from the events of a tree, which has one for every timer that it has set.
+func nextPlace(events []*ledgerpb.Emitted, stem string) uint64 {
+	field := []byte(`"id":"` + stem)
+	for _, e := range slices.Backward(events) {
+		if e.Contract != "" || e.Name != request.ScheduledEvent {
+			continue
+		}
+		if _, rest, found := bytes.Cut(e.Data, field); found {
+			last, _ := strconv.ParseUint(string(rest[:timerPlaceDigits]), 16, 64) // This ledger has written it.
+			return last + 1
+		}
+	}
+	return 0
+}
+
+// isNamedAsLost reports whether anybody has said that a timer of the segment's contract has fired under some id.
+func (h timerHost) isNamedAsLost(id string) bool {
+	l := h.ledger
+	signer := request.ContractSigner(l.name, h.segment.contract)
+	return slices.ContainsFunc([]string{id, id + onRejectSuffix}, func(id string) bool {
+		return isFinal(l.lookUp(signer, id)) || l.usedByPredecessor(signer, id) || l.doubtOf(signer, id, true) != nil
+	})
+}
