@@ -53,6 +53,8 @@ type Client struct {
 	// observers has an entry for each of Config's.
 	observers map[string]*chosen
 	bookings  bookings
+	// fitting has the ledgers that are known to leave out of an answer the later fields that are not asked for.
+	fitting sync.Map
 
 	mu     sync.RWMutex
 	routes map[string]*route

@@ -50,9 +50,11 @@ func (r Roll) Err(lead string) error {
 
 // KeepsNoDelegates reports whether a ledger has said that it does not know the member, or that its format has no delegates. It
 // says so only in words.
-func KeepsNoDelegates(err error) bool {
+func KeepsNoDelegates(err error) bool { return isStranger(err) || needsLaterFormat(err) }
+
+func needsLaterFormat(err error) bool {
 	failure, ok := errors.AsType[*Error](err)
-	return isStranger(err) || ok && failure.Code == contract.Invalid && strings.Contains(failure.Reason, released.NeedsFormat)
+	return ok && failure.Code == contract.Invalid && strings.Contains(failure.Reason, released.NeedsFormat)
 }
 
 func isStranger(err error) bool {

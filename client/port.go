@@ -6,6 +6,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -16,7 +17,31 @@ func (c *Client) AskPort(ctx context.Context, signer Signer, ledger string, quer
 	if err := request.CheckPortQuery(query); err != nil {
 		return receipt.Statement{}, rejected(contract.Invalid, "", err)
 	}
-	return c.query(ctx, ledger, signer, &wire.Query{Port: query})
+	if query.GetBookings() != nil { // They are the same in every format.
+		return c.query(ctx, ledger, signer, &wire.Query{Port: query})
+	}
+	return c.askWhole(ctx, signer, ledger, query)
+}
+
+// askWhole states this release's format, but only to a ledger that has shown that it can read that. So the first query to
+// such a ledger is made twice, which does no harm even to a report.
+func (c *Client) askWhole(ctx context.Context, signer Signer, ledger string, about *wire.PortQuery) (receipt.Statement, error) {
+	for {
+		query := &wire.Query{Port: about}
+		_, stated := c.fitting.Load(ledger)
+		if stated {
+			query.Format = limits.Format
+		}
+		answer, err := c.query(ctx, ledger, signer, query)
+		switch {
+		case stated && needsLaterFormat(err): // Those validators have yet to reach the switch.
+			c.fitting.Delete(ledger)
+		case !stated && err == nil && rule.AnswersFitAskers.In(answer.Header().Format()):
+			c.fitting.Store(ledger, nil)
+		default:
+			return answer, err
+		}
+	}
 }
 
 func listsOrders(query *wire.Query) bool {

@@ -157,7 +157,7 @@ func (b *batch) sign(consortium []byte, ledger string, now time.Time) (identity.
 	for _, q := range b.questions {
 		if q.alone != nil {
 			query.Calls, query.Head, query.List, query.Inbox = q.alone.Calls, q.alone.Head, q.alone.List, q.alone.Inbox
-			query.Port = q.alone.Port
+			query.Port, query.Format = q.alone.Port, q.alone.Format
 			query.Delegates = q.alone.Delegates
 		} else {
 			query.Keys = append(query.Keys, q.key)

@@ -84,6 +84,8 @@ type script struct {
 	inboxFull         bool
 	// statesFormat is the format that its headers state, if any.
 	statesFormat byte
+	// portFormats has what each query about a port has stated.
+	portFormats []uint32
 	// timeMs is the time of its blocks.
 	timeMs int64
 }
@@ -349,7 +351,7 @@ func (s *script) answer(query *request.Query) *wire.Answer {
 		answer.Values = append(answer.Values, value)
 	}
 	if query.Port != nil {
-		answer.Port = bookingsOf(query.Port)
+		answer.Port, s.portFormats = bookingsOf(query.Port), append(s.portFormats, query.Format)
 	}
 	for _, call := range query.Calls {
 		outcome := s.outcomes[call.Submitter+"/"+call.Id]

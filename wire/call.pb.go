@@ -357,7 +357,9 @@ type Query struct {
 	// Instead of any of those, something about a port. From format 7.
 	Port *PortQuery `protobuf:"bytes,30,opt,name=port,proto3" json:"port,omitempty"`
 	// Instead of any of those, a change to the signer's delegates, or their list. From format 7.
-	Delegates     *DelegateQuery `protobuf:"bytes,50,opt,name=delegates,proto3" json:"delegates,omitempty"`
+	Delegates *DelegateQuery `protobuf:"bytes,50,opt,name=delegates,proto3" json:"delegates,omitempty"`
+	// From format 8: the newest format whose fields the asker can read. The answer has no later field. Zero stands for 7.
+	Format        uint32 `protobuf:"varint,470,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,13 @@ func (x *Query) GetDelegates() *DelegateQuery {
 		return x.Delegates
 	}
 	return nil
+}
+
+func (x *Query) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 type SignedQuery struct {
@@ -1713,7 +1722,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\x05paths\x18\x04 \x03(\fR\x05paths\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\x1f\n" +
 	"\vopening_key\x18\x06 \x01(\fR\n" +
-	"openingKey\"\xbb\x03\n" +
+	"openingKey\"\xd4\x03\n" +
 	"\x05Query\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1731,7 +1740,8 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	" \x01(\v2\x16.calltree.v1.ListQueryR\x04list\x12-\n" +
 	"\x05inbox\x18\v \x01(\v2\x17.calltree.v1.InboxQueryR\x05inbox\x12*\n" +
 	"\x04port\x18\x1e \x01(\v2\x16.calltree.v1.PortQueryR\x04port\x128\n" +
-	"\tdelegates\x182 \x01(\v2\x1a.calltree.v1.DelegateQueryR\tdelegates\"Y\n" +
+	"\tdelegates\x182 \x01(\v2\x1a.calltree.v1.DelegateQueryR\tdelegates\x12\x17\n" +
+	"\x06format\x18\xd6\x03 \x01(\rR\x06format\"Y\n" +
 	"\vSignedQuery\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x124\n" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"7\n" +

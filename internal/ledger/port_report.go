@@ -97,7 +97,7 @@ func (l witnessing) take(r portReport) {
 		l.settle()
 	}
 	porting{l.state}.journal(r.book, booked)
-	if report.Audit != nil {
+	if report.Audit != nil && !l.overreaches(r) {
 		r.book.TakeAudit(r.seat, report.Audit)
 	}
 }
@@ -229,6 +229,6 @@ func (l witnessing) emitPages(reports []portReport) {
 		if asked.Limit > 0 {
 			answer.Orders = page.Encode()
 		}
-		l.emitAnswer(answer)
+		l.emitAnswer(l.fitTo(r.query, answer))
 	}
 }

@@ -77,7 +77,7 @@ func (w portWorld) audit(review uint64, reconciles bool) *wire.Answer {
 func (w portWorld) testify(witness string, audit *wire.PortAudit) *wire.Answer {
 	report := &wire.PortReport{Audit: audit, Cut: w.ledger("b").View().SignedCut}
 	query := &wire.PortQuery{Port: "s", Action: &wire.PortQuery_Report{Report: report}}
-	return w.askPort(outside.Query("b", witness, w.nowMs, query))
+	return w.askPort(outside.QueryIn(w.ledger("b").View().Format, "b", witness, w.nowMs, query))
 }
 
 // carry has the outside system obey what is listed, once.

@@ -37,7 +37,7 @@ func TestAConfirmKeepsItsTurnHoweverLateItIsAnswered(t *testing.T) {
 	first := w.journalOf(answer(late, port.Confirm, port.Confirmed)).Orders[0].Turn
 	w.report("bob", answer(split, port.Confirm, port.Unknown))
 	brief := &wire.PortQuery{Port: "s", Action: &wire.PortQuery_OpenAfter{OpenAfter: []byte{}}, Brief: true}
-	second := w.askPort(outside.Query("b", "bob", w.nowMs, brief)).Port.Open[0].Turn
+	second := w.askPort(outside.QueryIn(w.ledger("b").View().Format, "b", "bob", w.nowMs, brief)).Port.Open[0].Turn
 
 	require.Empty(t, w.enact("b", tryingAgain(split)))
 	w.report("bob", answer(split, port.Try, port.Held))

@@ -126,7 +126,7 @@ func (l *queries) compose(r *pendingRequest) (answer *wire.Answer) {
 		answer = l.readAll(who, r)
 	}
 	answer.Digest = r.query.AnswerName(r.Delegated)
-	return answer
+	return l.fitTo(r.query, answer)
 }
 
 // answered is a query whose answer in this block shows some of the state.

@@ -108,3 +108,13 @@ func (b *Book) TakeAllAsNamed() {
 	b.AwaitAccount(0)
 	b.UnnamedMs = 0
 }
+
+// HasOrdersInDoubt reports whether any deal's order from before the latest cut is open, and has not been ordered confirmed.
+func (b *Book) HasOrdersInDoubt() bool {
+	for _, entries := range b.earlier {
+		if slices.ContainsFunc(entries, isUnsettled) {
+			return true
+		}
+	}
+	return false
+}

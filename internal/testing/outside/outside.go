@@ -2,6 +2,7 @@
 package outside
 
 import (
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/wire"
@@ -73,8 +74,17 @@ func ReportAfter(cut []byte, ledger, name, witness string, nowMs int64, after ui
 	return Query(ledger, witness, nowMs, &wire.PortQuery{Port: name, Action: &wire.PortQuery_Report{Report: report}})
 }
 
-// Query returns a signed query about a port.
+// Query returns a signed query about a port, as a program of format 7 makes it.
 func Query(ledger, signer string, nowMs int64, query *wire.PortQuery) []byte {
+	return QueryIn(0, ledger, signer, nowMs, query)
+}
+
+// QueryIn returns one as this release makes it for a ledger of some format.
+func QueryIn(format uint32, ledger, signer string, nowMs int64, about *wire.PortQuery) []byte {
 	const lifetimeMs = 600_000
-	return testbed.SignQuery(&wire.Query{Ledger: ledger, Signer: signer, ExpiresMs: nowMs + lifetimeMs, Port: query})
+	query := &wire.Query{Ledger: ledger, Signer: signer, ExpiresMs: nowMs + lifetimeMs, Port: about}
+	if rule.AnswersFitAskers.In(format) {
+		query.Format = format
+	}
+	return testbed.SignQuery(query)
 }

@@ -61,7 +61,7 @@ func (w *world) connect(n *node, payload *wire.Payload) {
 		report := &wire.PortQuery_Report{Report: &wire.PortReport{Audit: audit, Cut: o.Cut}}
 		for _, witness := range outside.Witnesses[outside.Liars:] {
 			payload.Queries = append(payload.Queries,
-				outside.Query(n.name, witness, w.nowMs(), &wire.PortQuery{Port: contractName, Action: report}))
+				outside.QueryIn(n.View().Format, n.name, witness, w.nowMs(), &wire.PortQuery{Port: contractName, Action: report}))
 		}
 	}
 }
@@ -69,7 +69,7 @@ func (w *world) connect(n *node, payload *wire.Payload) {
 // askPort puts a question to a copy of the ledger.
 func (w *world) askPort(n *node, query *wire.PortQuery) *wire.PortReply {
 	query.Port = contractName
-	twin, queries := must(n.Twin()), [][]byte{outside.Query(n.name, outside.Witnesses[0], w.nowMs(), query)}
+	twin, queries := must(n.Twin()), [][]byte{outside.QueryIn(n.View().Format, n.name, outside.Witnesses[0], w.nowMs(), query)}
 	for ; ; queries = nil {
 		for _, leaf := range must(twin.Execute(&wire.Payload{Readings: twin.Readings(w.nowMs()), Queries: queries})).Leaves {
 			if reply := leaf.GetAnswer().GetPort(); reply != nil {
