@@ -35,3 +35,15 @@ in each script was one option. The devnet instead asks the earlier binary, which
 
 In one of the 11,369 logs a quorum approves a switch to format 8, which 356aa418 refuses as unknown and this release enacts. Every release
 has that difference from the one before. `approve` prevents it, since it checks that the approver's own validator knows the format.
+
+## What the whole costs
+
+`calltree bench --name four-sites --rate 10000 --duration 30s`, alternately with 356aa418 on a 32-core machine that ran nothing else. No run
+refused a deal, and every audit passed. The candidates have the unreleased speed work too, so the fixes' own cost is not measured apart.
+
+| candidate | its p99, ms | 356aa418's p99, ms | its CPU seconds | 356aa418's |
+| --- | --- | --- | --- | --- |
+| f0df94b7 | 1,329, 1,021, 1,313 | 1,466, 1,170, 926 | 814, 827, 826 | 880, 856, 851 |
+| aa6bab16 | 857, 971, 1,004 | 1,486, 1,071, 902 | 821, 839, 837 | 883, 886, 878 |
+
+The two medians of p99 are 1.12 and 0.91 times 356aa418's, and both lie within its range. The CPU is 4 to 5% less.

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests that show the bugs in docs/known-issues.md, which are expected to fail.
+// Package knownbug marks the tests that show the README's known issues, which are expected to fail.
 package knownbug
 
 import "strings"
