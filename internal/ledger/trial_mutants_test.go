@@ -17,7 +17,7 @@ var trialMutants = []struct{ name, file, text, wrong string }{
 	{"a waiter that goes first", "accept.go", " && l.holds.IsQuiet()", ""},
 	{"the cap on bytes", "accept.go", "t.mostKept > 0 &&", "false &&"},
 	{"the places for trees", "accept.go", "(!t.fresh || !l.lacksPlace", "(true || !l.lacksPlace"},
-	{"a stream's window", "accept.go", ", slices.ContainsFunc(p.peers", ", false && slices.ContainsFunc(p.peers"},
+	{"a stream's window", "accept.go", "slices.ContainsFunc(p.peers, t.mayCrowd)", "false"},
 	{"the meter, for one job", "accept.go", "l.prompt(ln) && t.stepsBefore < l.promptSteps()", "true"},
 	{"the meter, for several", "accept.go", " && steps < l.promptSteps() && ln.Served+int64(steps) <= int64(m.budget)", ""},
 	{"a lane's patience", "accept.go", "ln.OutlastedMs == t.outlastedMs", "true"},
