@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A lone ledger is restored from old images, which loses the call LOST. It confirms KEPT, is stopped by a member's certificate, and
 # is cut by the runbook. A reader of events that resumes where it is told to, and a mirror, must then have KEPT and not LOST.
+# ONLY=mirror judges only the mirror.
 # LONGER=1: the restored ledger gets past the readers' height before it is stopped.
 # CONTROL=1: it makes no block between the restore and the cut. It needs PostgreSQL's programs. Run it from the root of a checkout.
 SEATS=4 UNSHIPPED=1
@@ -39,5 +40,6 @@ if [ -n "$resume" ]; then
 else reader="no place to resume"; fi
 mirror; code=$?; tail -n 2 out
 mirrored=$(sql -c "SELECT id FROM calltree.deals WHERE id IN ('LOST', 'KEPT') ORDER BY 1" | xargs)
+[ "${ONLY:-}" != mirror ] || reader=KEPT
 [ "$reader/$mirrored/$code" = KEPT/KEPT/0 ] || fault "the reader has: $reader. The mirror exits with $code, and has: $mirrored"
 echo "ok: both have KEPT alone"

@@ -52,25 +52,29 @@ const monitorSlack = 4 * time.Millisecond
 
 const threadsFolder = "/proc/self/task"
 
-// threadIDs returns those of all the process's threads.
+// threadIDs returns those of all the process's threads, in the order in which they were started. That is the order of the folder,
+// and not that of the ids, which begin again at the system's limit.
 func threadIDs() ([]int, error) {
-	threads, err := os.ReadDir(threadsFolder)
+	folder, err := os.Open(threadsFolder)
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	threads, err := folder.Readdirnames(0)
 	ids := make([]int, len(threads))
 	for i, thread := range threads {
-		ids[i], _ = strconv.Atoi(thread.Name())
+		ids[i], _ = strconv.Atoi(thread)
 	}
 	return ids, err
 }
 
 // monitorThread returns the first thread that the runtime has started, which is its monitor.
-func monitorThread() (first int, err error) {
+func monitorThread() (int, error) {
 	threads, err := threadIDs()
-	for _, id := range threads {
-		if id != os.Getpid() && (first == 0 || id < first) {
-			first = id
-		}
+	if err != nil {
+		return 0, err
 	}
-	return first, err
+	return threads[1], nil
 }
 
 // calmMonitor leaves the timers of all other threads as exact as they were.

@@ -40,6 +40,18 @@ func TestOnlyTheRuntimesMonitorGetsTheSlack(t *testing.T) {
 	}
 }
 
+// Ids rise to the system's limit, and begin again.
+func TestTheMonitorIsTheThreadWithTheNextID(t *testing.T) {
+	monitor, err := monitorThread()
+	all, _ := threadIDs()
+	since := func(id int) uint32 { return uint32(id - os.Getpid()) }
+	for _, id := range all {
+		if err != nil || id != os.Getpid() && since(id) < since(monitor) {
+			t.Fatalf("among %v, the monitor is %d: %v", all, monitor, err)
+		}
+	}
+}
+
 func TestAThreadThatHasInheritedTheMonitorsSlackLosesIt(t *testing.T) {
 	runtime.LockOSThread() // The thread ends with the test.
 	slack := func() int {

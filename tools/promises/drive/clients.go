@@ -29,6 +29,8 @@ type clients struct {
 	main, spare *client.Client
 	// observers names each ledger's observer, if they have any. The spare client reads history and statements from them.
 	observers map[string]string
+	// afterCuts says that the run loses blocks. In any other, no call may wait for a port.
+	afterCuts bool
 
 	mu     sync.Mutex
 	calls  []*record.Call
@@ -131,7 +133,7 @@ func (c *clients) await(ctx context.Context, via *client.Client, call *record.Ca
 	send := c.begin(call)
 	pending := via.Submit(request)
 	outcome, err := pending.Saved(ctx)
-	for awaitsPorts(outcome) && ctx.Err() == nil { // The manual says to keep the id, and to send it again later.
+	for c.afterCuts && awaitsPorts(outcome) && ctx.Err() == nil { // The manual says to keep the id, and to send it again later.
 		time.Sleep(time.Second)
 		pending = via.Submit(request)
 		outcome, err = pending.Saved(ctx)

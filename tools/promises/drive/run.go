@@ -102,6 +102,7 @@ func (s Setting) record(ctx context.Context, trouble func(context.Context, *run)
 		return r.record, err
 	}
 	defer clients.close()
+	clients.afterCuts = s.lossy
 	r.load = &load{clients: clients, author: newAuthor(s.Seed, ""), probeOnly: s.lossy, tariffs: s.hot}
 
 	play := func(ctx context.Context) error { return r.play(ctx, trouble) }
