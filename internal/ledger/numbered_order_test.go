@@ -90,3 +90,37 @@ func TestATurnAtALogTakesTheRoomOfOneLock(t *testing.T) {
 	w.run()
 	w.wantResult("later", "{{}}")
 }
+
+func TestOneMembersTurnsAtLogsLeaveTheReserveToOthers(t *testing.T) {
+	const locks = 40 // The reserve is then two, and one is little.
+	for _, script := range []string{"put k 2", "append other x"} {
+		w := cutWorld{newWorld(t, `b k "1"`, &wire.Limits{LocksPerRoot: locks})}
+		w.ledgers, w.restarts = w.ledgers[:4], true
+		w.run()
+		var appends strings.Builder
+		for n := range locks {
+			fmt.Fprintf(&appends, "append log%d x ", n)
+		}
+		modest := w.call("modest", "a", "call b [ "+script+" ]")
+		modest.Signers = []string{"bob"}
+		w.submit(w.call("large", "a", "call b [ "+appends.String()+"]"))
+		w.flow("a", "b")
+		w.submit(w.call("more", "a", "call b [ append more x ]"), modest)
+		w.flow("a", "b")
+		w.run()
+		w.wantResult("large", "{{}}")
+		w.wantCause("more", reason.HoldsCapped)
+		w.wantResult("modest", "{{}}")
+	}
+}
+
+func TestMembersWhoShareATurnTakeItsRoomOnce(t *testing.T) {
+	w := newCutWorld(t, &wire.Limits{LocksPerRoot: 2})
+	for _, member := range []string{"alice", "bob"} {
+		call := w.call(member, "a", "call b [ append n "+member+" append m x ]")
+		call.Signers = []string{member}
+		w.submit(call)
+	}
+	w.run()
+	w.wantLog("alice", "bob")
+}

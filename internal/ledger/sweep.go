@@ -218,6 +218,9 @@ func (l *timers) reviewWaits(owner *hold.Owner, pressed *hold.Group) {
 
 // reviewWait wounds the younger trees that have kept a waiter too long, or returns why it should wait no longer.
 // Nothing waits behind a tree whose root is suspected, since one waiting writer would then block every reader.
+//
+// A turn at a log is as old as its oldest tree. Two turns that wait for each other have trees of every age, so they would
+// otherwise wound each other, and only one tree of the two would commit.
 func (l *timers) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Fault {
 	if l.holds.Recheck(waiter) {
 		return nil
@@ -232,7 +235,9 @@ func (l *timers) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Faul
 	if l.yieldsToLater(waiter) {
 		return l.fault(contract.Conflict, reason.LineTooLong, waiter.Key())
 	}
-	for _, blocker := range l.holds.Blockers(waiter) {
+	waited, blockers := l.clock.ActiveMs-waiter.SinceMs, l.holds.Blockers(waiter)
+	spared := l.holds.WaitsForTurn(waiter) && len(blockers) > 0 && blockers[0].Compare(waiter.Owner.Age) < 0
+	for _, blocker := range blockers {
 		if root := l.streams[blocker.Root]; root != nil && root.absent() {
 			fault := l.unavailable(root)
 			stranded := l.fault(fault.Code, reason.Stranded, waiter.Key(), l.name, blocker.Root)
@@ -240,28 +245,24 @@ func (l *timers) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Faul
 			return fault
 		}
 		holder := l.presenceOf(blocker.Root, blocker.Serial)
-		if blocker.Compare(waiter.Owner.Age) > 0 && l.hasHadItsTime(holder, waiter) {
+		if !spared && blocker.Compare(waiter.Owner.Age) > 0 && waited > l.patience(holder) {
 			l.wound(holder, waiter)
 		}
 	}
 	return nil
 }
 
-// hasHadItsTime reports whether a younger holder has been given long enough to finish by itself. A deadlock lasts that long, and
-// the calls that queue up meanwhile make the next one likelier, so it is no more than one round trip. But most of a turn at a log
-// goes to trees that are younger than some waiter, with no deadlock. They get longer, from when the turn began.
-func (l *timers) hasHadItsTime(holder *presence, waiter *hold.Waiter) bool {
+// patience is how long a younger holder is given to finish by itself. A deadlock lasts that long, and the calls that queue up
+// meanwhile make the next one likelier, so it is no more than one round trip.
+func (l *timers) patience(holder *presence) int64 {
 	var slowest int64
 	for _, other := range holder.peers {
 		slowest = max(slowest, other.RoundTripMs)
 	}
-	waited := l.clock.ActiveMs - waiter.SinceMs
-	if l.holds.WaitsForTurn(waiter) {
-		waited = min(waited, l.holdAge(holder, l.holds.InTheWayOf(&holder.owner, waiter).SinceMs))
-	} else if l.has(rule.PromptWounds) {
-		return waited > max(slowest, limits.SweepMs)
+	if l.has(rule.PromptWounds) {
+		return max(slowest, limits.SweepMs)
 	}
-	return waited > limits.WoundAfterMs+2*slowest
+	return limits.WoundAfterMs + 2*slowest
 }
 
 // wound asks a tree's root to abort it. The root may have committed it already, so it goes on running here.

@@ -11,5 +11,6 @@
 **Cost.** That entry has it.
 
 **Tests.** `TestLogsOnTwoLedgersHaveTwoDealsInOneOrder` and `TestAnEntryIsNotNumberedBeforeOneThatItsDealHasFollowed` in `internal/ledger`, and
-`tools/faults/logs-disagree-on-order.sh`. The simulator's `TestLogSeeds` used to sort each log before it compared that with a serial replay. It no
-longer does, and fails at seed 109 without the rule.
+`tools/faults/logs-disagree-on-order.sh`. The simulator's `TestLogSeeds` used to sort each log before it compared that with a serial replay. It now
+sorts only the entries that were appended in format 7, or before a switch had drained those. Without the rule 7 of its first 3,000 seeds fail. The first is 435, which is
+beyond a default run.

@@ -48,6 +48,8 @@ type Account struct {
 	payer Payer
 	used  Amounts
 	trees int
+	// turns counts the logs at which the payer has appends. Payers who share a turn each answer for it, but it takes room once.
+	turns int
 }
 
 // Open returns a payer's account, for one more tree.
@@ -88,15 +90,25 @@ func (q *Quota) HasRoom(r Resource, more int, caps Amounts) bool {
 
 // Fits reports whether the account may take more of a resource.
 func (a *Account) Fits(r Resource, more int, caps Amounts) bool {
-	limit, own, total := caps[r], a.used[r]+more, a.quota.used[r]+more
+	return a.fits(caps[r], a.quota.used[r]+more, more, func(each *Account) int { return each.used[r] })
+}
+
+// fitsLock reports whether the account may take one more lock or turn, where turns count as locks.
+func (a *Account) fitsLock(caps Amounts) bool {
+	total := a.quota.used[Locks] + a.quota.turns + 1
+	return a.fits(caps[Locks], total, 1, func(each *Account) int { return each.used[Locks] + each.turns })
+}
+
+// fits is given the total that the root would hold with so much more.
+func (a *Account) fits(limit, total, more int, held func(*Account) int) bool {
 	if total <= limit || total > limit+limit/reservePart {
 		return total <= limit
 	}
 	largest := 0
 	for _, other := range a.quota.accounts {
-		largest = max(largest, other.used[r])
+		largest = max(largest, held(other))
 	}
-	little := limit / littlePart
+	own, little := held(a)+more, limit/littlePart
 	return largest > limit/largePart && (own <= little || own <= limit && total-own <= little)
 }
 
@@ -113,20 +125,14 @@ func (a *Account) count(kind Kind, holds int) {
 	}
 }
 
-func (a *Account) countTurns(change int) {
-	if a != nil {
-		a.quota.turns += change
-	}
-}
-
 func (t *Table) capped(owner *Owner, e *entry, own *Hold, mode Mode) bool {
 	if owner.Account == nil || mode == Shared || own != nil && own.kind != SharedLock {
 		return false
 	}
-	caps := t.Caps
-	if rule.RootsTakeTurnsAtLogs.In(t.Format) {
-		caps[Locks] -= owner.Account.quota.turns
+	r := e.kind(mode).resource()
+	if r == Locks && rule.RootsTakeTurnsAtLogs.In(t.Format) {
+		return !owner.Account.fitsLock(t.Caps)
 	}
 	beginsTurn := (logTurns{t}).goesByTurns(e, mode) && e.appends[owner.Root] == 0
-	return beginsTurn && !owner.Account.Fits(Locks, 1, caps) || !owner.Account.Fits(e.kind(mode).resource(), 1, caps)
+	return beginsTurn && !owner.Account.fitsLock(t.Caps) || !owner.Account.Fits(r, 1, t.Caps)
 }

@@ -16,26 +16,42 @@ import (
 // logTurns is the part of the table that gives out those turns.
 type logTurns struct{ *Table }
 
+// appender names an account.
+type appender struct {
+	root  string
+	payer Payer
+}
+
 // countAppend notes that a root's trees have one append more or fewer. It is kept up in every format, since the rule may come.
 func (e *entry) countAppend(owner *Owner, change int32) {
 	if change == 0 || !numbered.IsHead(e.Key) {
 		return
 	}
-	if e.appends == nil {
-		e.appends = map[string]int32{}
+	turns := tally(&e.appends, owner.Root, change)
+	if a := owner.Account; a != nil {
+		a.quota.turns += turns
+		a.turns += tally(&e.appenders, appender{owner.Root, a.payer}, change)
 	}
-	before := e.appends[owner.Root]
-	e.appends[owner.Root] += change
-	switch {
-	case before == 0:
-		owner.Account.countTurns(1)
-	case before+change == 0:
-		owner.Account.countTurns(-1)
-		delete(e.appends, owner.Root)
+}
+
+// tally changes one count. It returns 1 if that was zero, -1 if it is now, and otherwise 0.
+func tally[K comparable](counts *map[K]int32, key K, change int32) int {
+	before := (*counts)[key]
+	if before+change == 0 {
+		delete(*counts, key)
+		if len(*counts) == 0 {
+			*counts = nil
+		}
+		return -1
 	}
-	if len(e.appends) == 0 {
-		e.appends = nil
+	if *counts == nil {
+		*counts = map[K]int32{}
 	}
+	(*counts)[key] += change
+	if before == 0 {
+		return 1
+	}
+	return 0
 }
 
 // goesByTurns reports whether a request is for an append that must have its root's turn.

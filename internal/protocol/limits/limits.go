@@ -132,7 +132,7 @@ const (
 	LeaseGraceMs      = 2000   // a shared lock outlives its tree's deadline by this
 	FundsWaitMs       = 2000   // a reservation that depends on undecided trees waits this long
 	LendAfterMs       = 500    // and lends its age to those that have been here this long
-	WoundAfterMs      = 250    // with two round trips, what a turn at a log may last, and before format 3 any younger hold
+	WoundAfterMs      = 250    // before format 3, an older tree waited this long and two round trips to wound a younger one
 	TickMs            = 200    // a ledger with anything in flight makes a block at least this often
 	PatienceMs        = 100    // a leader holds back a batch that is not urgent for this long, or for one block
 	SweepMs           = 50     // timers are looked at no more often than this

@@ -6,6 +6,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/numbered"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -19,8 +20,13 @@ const logName = "log"
 
 var logHead = numbered.Head(logName)
 
-// RunLogs simulates one seed of such a world.
-func RunLogs(seed uint64) (Tally, error) { return run(seed, &world{logs: true}) }
+// RunLogs simulates one seed of such a world. A quarter of the seeds stay in format 7, and a quarter switch from it.
+func RunLogs(seed uint64) (Tally, error) {
+	if seed%4 == 0 {
+		return run(seed, &world{logs: true, newer: 7})
+	}
+	return run(seed, &world{logs: true, mixed: seed%4 == 2, older: 7})
+}
 
 func (s state) logLength() int64 {
 	length, _ := numbered.Length([]byte(s[logHead]))
@@ -30,6 +36,30 @@ func (s state) logLength() int64 {
 func (s state) appendEntry(entry string) {
 	next := s.logLength() + 1
 	s[numbered.Entry(logHead, next)], s[logHead] = entry, string(numbered.HeadValue(next))
+}
+
+// noteUnorderedAppends is for the end of a block. Before roots take turns, entries are numbered in the order of applying, which
+// need not be the serial one. That goes on after a switch, until the appends that it found have all been decided.
+func (n *node) noteUnorderedAppends() {
+	if !n.world.logs || n.logOrdered {
+		return
+	}
+	n.unordered = n.state().logLength()
+	appends := func(h *wire.HoldDetail) bool { return h.Key == contractName+"/"+logHead && !h.Queued }
+	n.logOrdered = rule.RootsTakeTurnsAtLogs.In(n.View().Format) && !slices.ContainsFunc(n.Holds("", ""), appends)
+}
+
+// sortLog hides the order of a log's first entries.
+func (s state) sortLog(first int64) state {
+	entries := make([]string, first)
+	for i := range entries {
+		entries[i] = s[numbered.Entry(logHead, int64(i+1))]
+	}
+	slices.Sort(entries)
+	for i, entry := range entries {
+		s[numbered.Entry(logHead, int64(i+1))] = entry
+	}
+	return s
 }
 
 // appendsLast puts a tree's steps in the order in which they take effect.

@@ -97,7 +97,7 @@ func (w *world) checkSerializable() {
 		}
 	}
 	for _, n := range w.nodes {
-		if !maps.Equal(models[n], n.state()) {
+		if !maps.Equal(models[n].sortLog(n.unordered), n.state().sortLog(n.unordered)) {
 			w.violate(Serializable, "%s ends as %v, but in series as %v", n.Name, n.state(), models[n])
 		}
 	}

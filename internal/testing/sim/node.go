@@ -14,6 +14,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/testing/outside"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -79,6 +80,9 @@ type node struct {
 	begun   []*attempt
 	// numbered counts the entries of its log that it has told of.
 	numbered int64
+	// unordered counts the first of those, which may be out of the serial order. logOrdered is set once no later one may be.
+	unordered  int64
+	logOrdered bool
 	// outside is nil if it has no port.
 	outside *outsideSystem
 	// balked has the changes to balances that have had to wait in it.
@@ -129,6 +133,7 @@ func (w *world) startNodes() {
 		proto.Merge(described.Limits, w.limits)
 		n.size = w.drawSize()
 		described.Format, described.Seats = w.firstFormat(), n.seats
+		n.logOrdered = rule.RootsTakeTurnsAtLogs.In(described.Format)
 		for key, value := range n.first {
 			described.State[contractName+"/"+key] = []byte(value)
 		}
@@ -266,6 +271,7 @@ func (n *node) endBlock(payload *wire.Payload, result *ledger.Result) {
 		n.checkDrops(result)
 		n.checkBlock(payload, result)
 		n.checkFormats(result)
+		n.noteUnorderedAppends()
 		n.checkChanges(result)
 	}
 	if set := result.View.Validators; set.Epoch == uint64(len(n.epochs)) {

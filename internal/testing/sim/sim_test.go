@@ -61,7 +61,7 @@ func TestATreeDoesNotRunAgainAfterItsAttemptHasExpired(t *testing.T) {
 }
 
 func TestLogSeeds(t *testing.T) {
-	runSeeds(t, *seedCount/4, 125, RunLogs, []string{"numbered entries"})
+	runSeeds(t, *seedCount/2, 250, RunLogs, []string{"numbered entries", "switches with trees in flight"})
 }
 
 func TestTariffSeeds(t *testing.T) {
