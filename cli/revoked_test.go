@@ -3,6 +3,7 @@ package cli_test
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -102,4 +103,26 @@ func TestAProgramCannotAddAKeyThatAnotherLedgerMayHaveRevoked(t *testing.T) {
 	must(t, err)
 	require.True(t, revoked)
 	must(t, whole.RevokeDelegateEverywhere(ctx, bob, key))
+}
+
+func TestARevocationByNameAloneCanBeRepeatedUntilItSucceeds(t *testing.T) {
+	_, dir := startDevnet(t, "--ledgers", "shop,bank,tax", "--members", "bob", "--seats", "4")
+	u, operator := user{t, "--as bob -n " + dir}, user{t, "-n " + dir}
+	for name, ledgers := range map[string]string{"ann": "shop,bank,tax", "ben": "bank"} {
+		u.run("delegate add %s --read bank/ --expires 1h --ledger %s", name, ledgers)
+		must(t, os.Remove(filepath.Join(dir, config.MembersFolder, "bob", name+".key")))
+	}
+	operator.run("devnet kill shop all")
+	first := u.await("repeat this with the public key", "delegate revoke ann --timeout 3s").exits(5)
+	const again = "delegate revoke ann --public-key %s"
+	key := regexp.MustCompile(`[0-9a-f]{64,}`).FindString(first.stderr)
+	u.try(again+" --timeout 3s", key).exits(5)
+	u.run(again+" --without shop", key).lineWith("bank").says("certified in block")
+	u.try("delegate revoke ann --without shop").exits(2).says("has a delegate named ann", "public key")
+
+	operator.decree("expel bank shop")
+	operator.decree("expel tax shop")
+	u.try("delegate revoke ann").exits(2).says("has a delegate named ann").lineWith("shop").says("expelled")
+	u.run(again, key).lineWith("tax").says("certified in block")
+	u.run("delegate revoke ben").lineWith("tax").says("certified in block")
 }

@@ -189,29 +189,29 @@ func (s Staff) Renew(ctx context.Context, name string, expires time.Time) ([]Cha
 }
 
 // Revoke ends the delegate of a name, or a key, or both, wherever it can. Unless the ledgers have been named, it then fails if
-// it has missed any that had to answer, even one that the client does not know.
+// it has missed any that had to answer, even one that the client does not know. A ledger forgets the name of a key that it has
+// revoked, so a name that none has may as well be misspelt. That is a failure, and any other says which key to repeat it with.
 func (s Staff) Revoke(ctx context.Context, name string, key []byte) (changes []Change, _ error) {
 	asked := slices.DeleteFunc(slices.Clone(s.ledgers()), func(ledger string) bool { return slices.Contains(s.Without, ledger) })
-	revokeOn := s.revoker(name, key, len(asked))
+	r := s.revocation(name, key, len(asked))
 	if len(s.Ledgers) > 0 {
-		changes = onEach(s.Ledgers, func(_ int, ledger string) Change {
+		onEach(asked, func(_ int, ledger string) Change { return r.begin(ctx, ctx, ledger) })
+		for _, ledger := range s.Ledgers {
+			change := r.await(ledger)
 			if !slices.Contains(asked, ledger) {
-				return s.leftOut(ledger)
+				change = s.leftOut(ledger)
 			}
-			return revokeOn(ctx, ledger)
-		})
-		return changes, verdict(changes, Revoked)
+			changes = append(changes, change)
+		}
+		return changes, r.verdict(changes)
 	}
-	var done sync.Map
-	roll := s.Client.AskEveryLedger(ctx, s.Member, s.Without, func(ctx context.Context, ledger string) (uint64, error) {
-		change := revokeOn(ctx, ledger)
-		done.Store(ledger, change)
+	roll := s.Client.AskEveryLedger(ctx, s.Member, s.Without, func(asking context.Context, ledger string) (uint64, error) {
+		change := r.begin(ctx, asking, ledger)
 		return change.Height, change.cause
 	})
 	all := slices.AppendSeq(s.ledgers(), maps.Keys(roll.Missing))
 	for _, ledger := range slices.Compact(slices.Sorted(slices.Values(all))) {
-		stored, _ := done.Load(ledger)
-		change, _ := stored.(Change)
+		change := r.await(ledger)
 		switch missing := roll.Missing[ledger]; {
 		case missing != nil && change.failure == nil:
 			change = changeOf(ledger, Revoked, receipt.Statement{}, missing)
@@ -220,34 +220,74 @@ func (s Staff) Revoke(ctx context.Context, name string, key []byte) (changes []C
 		}
 		changes = append(changes, change)
 	}
-	return changes, verdict(changes, Revoked)
+	return changes, r.verdict(changes)
 }
 
-// revoker returns what must be called once for each of so many ledgers. No ledger that has the delegate waits for another. One
-// that lacks the name revokes the key that another has under it, since a liar may be holding back its grant.
-func (s Staff) revoker(name string, key []byte, ledgers int) func(context.Context, string) Change {
-	named := make(chan []byte, ledgers)
-	elsewhere := sync.OnceValue(func() (first []byte) {
+// revocation is one call of Revoke. No ledger that has the delegate waits for another. One that lacks the name revokes the key
+// that another has under it, since a liar may be holding back its grant.
+type revocation struct {
+	Staff
+	name string
+	key  []byte
+	// named is sent what each ledger has under the name, and found waits for the first key among those.
+	named chan []byte
+	found func() []byte
+	done  sync.Map
+	later sync.WaitGroup
+}
+
+func (s Staff) revocation(name string, key []byte, ledgers int) *revocation {
+	r := &revocation{Staff: s, name: name, key: key, named: make(chan []byte, ledgers)}
+	r.found = sync.OnceValue(func() (first []byte) {
 		for n := 0; n < ledgers && first == nil; n++ {
-			first = <-named
+			first = <-r.named
 		}
 		return first
 	})
-	return func(ctx context.Context, ledger string) Change {
-		var own []byte
-		f := s.find(ctx, ledger, name, nil)
-		if len(f.found) > 0 {
-			own = f.found[0].PublicKey
-		}
-		named <- own
-		switch {
-		case f.err != nil:
-			return changeOf(ledger, Revoked, receipt.Statement{}, f.err)
-		case own != nil || len(key) > 0:
-			return s.revoke(ctx, ledger, own, key)
-		}
-		return s.forestall(ctx, ledger, elsewhere())
+	return r
+}
+
+// begin must be called once for each ledger. It returns nothing for one that lacks the name, whose wait for the others goes on
+// in the background: only its word on who is expelled may end the asking, and with it that wait.
+func (r *revocation) begin(ctx, asking context.Context, ledger string) (change Change) {
+	var own []byte
+	f := r.find(asking, ledger, r.name, nil)
+	if len(f.found) > 0 {
+		own = f.found[0].PublicKey
 	}
+	r.named <- own
+	switch {
+	case f.err != nil:
+		change = changeOf(ledger, Revoked, receipt.Statement{}, f.err)
+	case own != nil || len(r.key) > 0:
+		change = r.revoke(asking, ledger, own, r.key)
+	default:
+		r.later.Go(func() { r.done.Store(ledger, r.forestall(ctx, ledger, r.found())) })
+		return change
+	}
+	r.done.Store(ledger, change)
+	return change
+}
+
+// await returns what a ledger has done, once begin has returned for all of them.
+func (r *revocation) await(ledger string) Change {
+	r.later.Wait()
+	stored, _ := r.done.Load(ledger)
+	change, _ := stored.(Change)
+	return change
+}
+
+func (r *revocation) verdict(changes []Change) error {
+	err := verdict(changes, Revoked)
+	failure, failed := errors.AsType[*client.Error](err)
+	switch {
+	case !failed || len(r.key) > 0:
+	case r.found() != nil:
+		failure.Reason += fmt.Sprintf(". A revoked key loses its name, so repeat this with the public key %x", r.found())
+	case !slices.ContainsFunc(changes, func(c Change) bool { return c.failure != nil }):
+		return invalid("no ledger that answered has a delegate named %s. If it has been revoked, give its public key to confirm that", r.name)
+	}
+	return err
 }
 
 // forestall revokes a key on another ledger's word, unless this one has it under another name.
