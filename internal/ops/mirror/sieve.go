@@ -58,7 +58,7 @@ type lane struct {
 	// atTarget has the counts of that block, or of a later one.
 	atTarget map[string]count
 	caughtUp bool
-	// gone is set while the ledger gives no blocks, if all the others have expelled it.
+	// gone is set while the ledger gives no blocks, if the others have expelled it.
 	gone bool
 	// unposted are the balances that have come with no deal, since the last sifting.
 	unposted map[string]client.BalanceChange
@@ -418,13 +418,19 @@ func (s *sieve) wants(ledger string) bool {
 	if held < mostHeld || len(own.Held)+sendingWeight*len(own.Sendings) < mostHeld/(2*len(s.Lanes)) {
 		return true
 	}
-	for name, l := range s.Lanes {
-		unread := func(sent sending) bool { return !s.arrived(name, ledger, sent.Batches[ledger].Last) }
-		if slices.ContainsFunc(l.Sendings, unread) || !s.departed(ledger, name, l.Counts[ledger].Received) {
+	for name := range s.Lanes {
+		if s.awaits(name, ledger) {
 			return true
 		}
 	}
 	return false
+}
+
+// awaits reports whether a ledger has been seen to send or take a batch, and its peer has not been read that far.
+func (s *sieve) awaits(ledger, peer string) bool {
+	l := s.Lanes[ledger]
+	unread := func(sent sending) bool { return !s.arrived(ledger, peer, sent.Batches[peer].Last) }
+	return slices.ContainsFunc(l.Sendings, unread) || !s.departed(peer, ledger, l.Counts[peer].Received)
 }
 
 // sendingWeight is how many parts a sending counts for. Each is looked at for every part.
