@@ -84,7 +84,7 @@ func (s standings) expel(ledger string) (some bool) {
 	return some
 }
 
-// peersOf has the peers that a ledger has dealt with or expelled, and is true for the latter. It is nil if the ledger does not say.
+// peersOf has the peers that a ledger has dealt with or expelled, and is true for the latter. It is nil with no answer.
 func (p *pass) peersOf(ctx context.Context, ledger string) map[string]bool {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()

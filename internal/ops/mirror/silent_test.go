@@ -73,7 +73,7 @@ func TestOutsideAMirrorNamesTheLedgerThatItWaitsFor(t *testing.T) {
 	}
 }
 
-// beside adds to a survivor a ledger that gives one block. If that is cash, it then dies. If it is fx, it is idle, and has no peers.
+// beside adds to a survivor a ledger that gives one block. If that is cash, it then dies. If it is fx, it idles with no peers.
 type beside struct {
 	survivor
 	brief string

@@ -285,7 +285,7 @@ func (r *revocation) verdict(changes []Change) error {
 	case r.found() != nil:
 		failure.Reason += fmt.Sprintf(". A revoked key loses its name, so repeat this with the public key %x", r.found())
 	case !slices.ContainsFunc(changes, func(c Change) bool { return c.failure != nil }):
-		return invalid("no ledger that answered has a delegate named %s. If it has been revoked, give its public key to confirm that", r.name)
+		return invalid("no ledger that answered has a delegate named %s. To confirm a revocation, give the public key", r.name)
 	}
 	return err
 }
