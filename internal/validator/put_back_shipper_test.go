@@ -25,7 +25,7 @@ func TestAShipperThatFindsAPutBackAloneStaysUntilItHasToldTheOthers(t *testing.T
 	c.changeClient()
 	c.start(up...)
 	c.add(0)
-	c.checkpointed(up...)
+	c.checkpointedAnew(up...)
 	c.stopTogether(up...)
 	c.watchdog.Reset(patience)
 

@@ -20,7 +20,7 @@ func TestASecondCutRevivesNoBlockThatTheFirstGaveUp(t *testing.T) {
 	for range 2 {
 		c.start(up...)
 		c.add(0)
-		c.checkpointed(up...)
+		c.checkpointedAnew(up...)
 		c.stopTogether(up...)
 		files = append(files, c.handIn(up[0])...)
 	}

@@ -1,11 +1,14 @@
 package validator_test
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"harbourline.example/calltree/internal/validator"
 )
 
 // standStill waits until each of some validators has said for how few it has waited in vain, and checks that none is ready.
@@ -22,10 +25,26 @@ func (c *cluster) standStill(validators ...*seated) {
 	}
 }
 
+// checkpointed waits for any checkpoint since the start. After a restart, that may be of a block which was only replayed.
 func (c *cluster) checkpointed(validators ...*seated) {
 	c.t.Helper()
 	for _, v := range validators {
 		c.until(v.Name+" has a checkpoint", func() bool { return strings.Contains(string(v.get("/metrics")), `phase="checkpoint"`) })
+	}
+}
+
+// checkpointedAnew waits until each has saved a state that is later than any of them has now.
+func (c *cluster) checkpointedAnew(validators ...*seated) {
+	c.t.Helper()
+	var height uint64
+	for _, v := range validators {
+		height = max(height, v.health().Height)
+	}
+	for _, v := range validators {
+		c.until(v.Name+" has a later checkpoint", func() bool {
+			taken, err := validator.Backup(c.ctx, v.Config, io.Discard, 0)
+			return err == nil && taken.Height > height
+		})
 	}
 }
 
@@ -47,7 +66,7 @@ func TestStaleFoldersBeginNoSecondHistory(t *testing.T) {
 		for _, name := range []string{"old", "new"} {
 			c.start(c.seats...)
 			c.add(0)
-			c.checkpointed(c.seats...)
+			c.checkpointedAnew(c.seats...)
 			c.stop(c.seats...)
 			for _, v := range c.seats {
 				c.replaceFolder(image(name, v), v.Dir)

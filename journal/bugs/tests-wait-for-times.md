@@ -15,3 +15,8 @@ the tester's trial fixes, and no assertion is changed.
 **Left.** Other tests of the client still use real sockets with a patience of 10 s, and can starve if many share one thread.
 
 **Test.** `tools/delays.sh` runs any test under the five delays.
+
+**Two more of the kind.** CI failed on `TestAStateThatACutHasGivenUpIsExportedOnlyOnTheOperatorsWord`, which then failed in about one run of
+six under the race detector on crowded cores. It needs a checkpoint past a cut, and waited for any checkpoint after a restart. A block that was
+only replayed could make that one. It and the three other tests that need a later checkpoint after a restart now wait for its height.
+`TestPlantedLossesAreCaught` has fixed times, and its judge took its origin from the real date. The test now fixes that too.

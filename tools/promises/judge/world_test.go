@@ -236,3 +236,6 @@ func (w *world) sign(header []byte, epoch, signers int) *wire.Certificate {
 	}
 	return certificate
 }
+
+// The world's times are fixed, so the origin must not move with the date.
+func init() { origin = at(-1e6) }
