@@ -34,6 +34,9 @@ type crowd struct {
 	surge float64
 	// ignoring has the members whose clients neither keep to their allowances nor back off.
 	ignoring int
+	// A member's trees wait for so long at no cost to the machines, or are shorter by this share.
+	waits   [modelMembers]time.Duration
+	shorter [modelMembers]float64
 	// hops is how far a tree that began with the run would have come.
 	hops  float64
 	calls uint64
@@ -102,7 +105,11 @@ func (c *crowd) run(length time.Duration) {
 			speed = 0.7 + 0.6*c.rand.Float64()
 		}
 		for _, r := range c.roots {
-			running += len(r.running)
+			for _, call := range r.running {
+				if c.now.Sub(call.takenAt) > c.waits[call.member] {
+					running++
+				}
+			}
 		}
 		work := float64(running) / usualHops / c.capacity
 		hop := math.Pow(math.Pow((c.trip+c.unseen).Seconds(), c.sharpness)+math.Pow(work, c.sharpness), 1/c.sharpness)
@@ -185,6 +192,9 @@ func (c *crowd) knock(r *modelRoot, call *modelCall) {
 
 func (c *crowd) block(r *modelRoot, judges bool) {
 	r.running = slices.DeleteFunc(r.running, func(call *modelCall) bool {
+		if waits := c.waits[call.member]; waits > 0 && c.now.Sub(call.takenAt) <= waits {
+			call.endsAt = c.hops + r.hops
+		}
 		if call.endsAt > c.hops {
 			return false
 		}
@@ -200,7 +210,10 @@ func (c *crowd) block(r *modelRoot, judges bool) {
 	})
 	for _, call := range r.waiting {
 		r.undecided[call.submitter()]++
-		call.endsAt, r.running = c.hops+r.hops-1+2*c.rand.Float64(), append(r.running, call)
+		call.endsAt, r.running = c.hops+r.hops*(1-c.shorter[call.member])-1+2*c.rand.Float64(), append(r.running, call)
+		for _, door := range r.doors {
+			door.Begun(call.submitter())
+		}
 	}
 	for i, door := range r.doors {
 		door.Hear(c.now, r.doors[1-i].Pressure(c.now))

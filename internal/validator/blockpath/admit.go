@@ -69,6 +69,9 @@ func (t *intake) admit(b Block) {
 	}
 	a.gauge.Begin(b.Began)
 	a.gauge.End(t.now)
+	for _, call := range b.Decoded.Calls {
+		a.throttle.Begun(call.Signers[0])
+	}
 	a.throttle.Count(t.now, len(b.Decoded.Calls), b.Result.View.Undecided, t.pool.Calls())
 	t.tellAllowance()
 	a.queries.Count(t.now, t.traffic(b), t.pool.Queries())
@@ -104,7 +107,7 @@ func (t *intake) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
 }
 
 func (t *intake) tellAllowance() {
-	if allowance := t.admission.throttle.Allowance(); t.allowance.Load() == nil || *t.allowance.Load() != allowance {
+	if allowance := t.admission.throttle.Allowance(); t.allowance.Load() == nil || !t.allowance.Load().Equal(allowance) {
 		t.allowance.Store(new(allowance))
 	}
 }

@@ -25,7 +25,7 @@ func (v *validator) pass(length time.Duration, calls, undecided int, closed bool
 	view.Cut, view.Undecided = &wire.CutState{Closed: closed}, map[string]int{"alice": undecided / 2, "bob": undecided / 2}
 	block := &ledger.Block{}
 	for range calls {
-		block.Calls = append(block.Calls, &request.Call{Raw: make([]byte, 300)})
+		block.Calls = append(block.Calls, &request.Call{Raw: make([]byte, 300), Call: &wire.Call{Signers: []string{"alice"}}})
 	}
 	for range length / (100 * ms) {
 		v.now, v.view = v.now.Add(100*ms), &view

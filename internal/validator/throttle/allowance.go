@@ -11,6 +11,13 @@ type Allowance struct {
 	// The submitter that has the most may have ofLargest, and any other each.
 	largest         string
 	each, ofLargest int
+	// earned has those that may have more than each (tempo.go). It is never changed.
+	earned map[string]int
+}
+
+// Equal reports whether two say the same.
+func (a Allowance) Equal(b Allowance) bool {
+	return a.largest == b.largest && a.each == b.each && a.ofLargest == b.ofLargest && maps.Equal(a.earned, b.earned)
 }
 
 // Of returns one submitter's allowance.
@@ -18,7 +25,7 @@ func (a Allowance) Of(submitter string) int {
 	if submitter == a.largest {
 		return a.ofLargest
 	}
-	return a.each
+	return max(a.each, a.earned[submitter])
 }
 
 // Most is how many calls are taken of a submitter with some allowance. The extra is for those that were sent before it fell.
@@ -37,18 +44,18 @@ func (t *Throttle) allow(now time.Time, wanted map[string]int) {
 			delete(t.hungryAt, submitter)
 		}
 	}
-	a := Allowance{each: level(slices.Sorted(maps.Values(wanted)), most)}
+	a := Allowance{each: level(slices.Sorted(maps.Values(wanted)), most), earned: t.allowance.earned}
 	for submitter, count := range t.calls {
 		if most := t.calls[a.largest]; count > most || count == most && submitter < a.largest {
 			a.largest = submitter
 		}
 	}
-	a.ofLargest = a.each
+	a.ofLargest = max(a.each, a.earned[a.largest])
 	switch {
 	case t.isAlone(a.largest):
-		a.ofLargest = max(a.each, loneCalls)
+		a.ofLargest = max(a.ofLargest, loneCalls)
 	case t.others >= otherCalls:
-		a.ofLargest = min(a.each, int(max(dominance*max(t.others, t.accustomed), t.granted, t.dominant.calls)))
+		a.ofLargest = min(a.ofLargest, int(max(dominance*max(t.others, t.accustomed), t.granted, t.dominant.calls)))
 	}
 	t.allowance, t.allowedAt = a, now
 }

@@ -103,7 +103,7 @@ func (c *ceiling) judge(now time.Time, p period, around Conditions) {
 		rate = (rate + c.slow) / 2
 	}
 	prompt, distance := timelyTree.Seconds(), c.distance()
-	timely, longest := prompt+distance, longestTree*prompt+distance
+	timely, longest := prompt+distance, c.longestTree()
 	tree := longest
 	if c.usualTree > 0 {
 		tree = min(max(timely, stretch*c.usualTree), longest)

@@ -27,6 +27,9 @@ func (l *load) surges() bool  { return l.taught > 0 && l.demand > margin*l.usual
 // ledgers idle, so they are stretched like any other usual time.
 func (l *load) distance() float64 { return stretch * max(l.wires-timelyTree.Seconds(), 0) }
 
+// longestTree returns the most time that anything learnt may allow a tree.
+func (l *load) longestTree() float64 { return longestTree*timelyTree.Seconds() + l.distance() }
+
 // far reports whether the wires alone keep deals from being prompt.
 func (l *load) far() bool { return l.wires > stretch*timelyTree.Seconds() }
 

@@ -2,7 +2,7 @@
 //
 // Past what the validators can execute, more calls only make blocks larger and slower, until no call is on time. So a ledger
 // has no more calls in flight than it decides in the time that a tree should take (ceiling.go), and its submitters share those
-// (allowance.go).
+// (allowance.go). Trees that only wait do not shrink the shares of submitters whose own are prompt (tempo.go).
 //
 // A flood must be stopped long before that, but a large customer must not. What tells them apart is that a load which
 // fits levels off, while a flood runs into any limit. So a dominant submitter is left alone until it is refused or trees
@@ -82,6 +82,9 @@ type Throttle struct {
 
 	// calls are in flight, and fresh are those of them that were taken since the last block.
 	calls, fresh map[string]int
+	// undecided are those that had begun as of the last block.
+	undecided map[string]int
+	tempos    map[string]*tempo
 	// total is their sum, of which some are waiting for a block. judgedRunning is what the rest were at the last judgement.
 	total, waiting, judgedRunning int
 }
@@ -90,7 +93,7 @@ type Throttle struct {
 func New() *Throttle {
 	return &Throttle{
 		all: ceiling{limit: coldCalls, floor: coldCalls}, dominant: limit{calls: restingCalls},
-		calls: map[string]int{}, fresh: map[string]int{}, fits: true,
+		calls: map[string]int{}, fresh: map[string]int{}, tempos: map[string]*tempo{}, fits: true,
 		filledAt: map[string]time.Time{}, hungryAt: map[string]time.Time{},
 	}
 }
@@ -136,6 +139,7 @@ func (t *Throttle) Count(now time.Time, ordered int, undecided, waiting map[stri
 	t.add(waiting)
 	t.all.spend(max(ordered+t.total-t.waiting, 0)) // These came through other validators.
 	t.waiting = t.total
+	t.undecided = undecided
 	t.add(undecided)
 	t.allow(now, filled)
 }
@@ -220,7 +224,7 @@ func (t *Throttle) weigh(now time.Time, submitter string) (fits, floods bool) {
 		room = max(room, dominance*limit)
 	}
 	equal := float64(own * len(t.calls))
-	fits = equal < limit || t.isAlone(submitter) && own < loneCalls ||
+	fits = equal < limit || own < Most(t.allowance.earned[submitter]) || t.isAlone(submitter) && own < loneCalls ||
 		own < Most(t.allowance.each) && (total+1 <= room || equal < total && t.all.holds(now))
 	floods = t.others >= otherCalls && float64(own) >= dominance*max(t.others, t.accustomed) && (!fits || t.floods(submitter))
 	t.pressed = t.pressed || floods
@@ -264,10 +268,12 @@ func (t *Throttle) Judge(now time.Time, around Conditions) {
 		largest = max(largest, count)
 	}
 	t.others = max(float64(t.total-largest), t.others*math.Pow(peakFade, periods))
-	t.all.judge(now, period{
+	p := period{
 		length: passed, offered: max(t.ordered+t.kept, 0), decided: max(t.ordered+t.judgedRunning-t.running(), 0), undecided: t.total,
 		lone: t.isAlone(t.allowance.largest) && t.total <= loneCalls,
-	}, around)
+	}
+	t.all.judge(now, p, around)
+	t.allowance.earned = t.earn(p)
 	t.judgedRunning = t.running()
 	maps.DeleteFunc(t.filledAt, func(_ string, at time.Time) bool { return now.Sub(at) > 2*steady })
 	// Calls that came through other validators make trees seem slow, so a flood gains nothing by moving to this one.
