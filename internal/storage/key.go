@@ -147,7 +147,8 @@ func NewKey() (secret, public string, err error) {
 	return made.String() + "\n", made.Recipient().String() + "\n", nil
 }
 
-// readKey takes several keys too. The first secret one encrypts, so that older ones can be kept below it for reading.
+// readKey takes several secret keys too. The first encrypts, so that older ones can be kept below it for reading. It refuses
+// several public ones, since nothing says whether the later ones are retired or are meant to open what is written.
 func readKey(file string) (k key, err error) {
 	contents, err := os.ReadFile(file)
 	if err != nil {
@@ -159,6 +160,10 @@ func readKey(file string) (k key, err error) {
 	}
 	text := strings.Join(lines, "\n")
 	if k.public, err = age.ParseRecipients(strings.NewReader(text)); err == nil {
+		if slices.ContainsFunc(k.public, func(other age.Recipient) bool { return fmt.Sprint(other) != fmt.Sprint(k.public[0]) }) {
+			return key{}, fmt.Errorf("%s has %d public keys, each of which would open new backups; keep only the present one",
+				file, len(k.public))
+		}
 		return k.withWriters()
 	}
 	if k.secret, err = age.ParseIdentities(strings.NewReader(text)); err == nil {

@@ -2,6 +2,7 @@ package shipment
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -9,6 +10,8 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -38,6 +41,26 @@ func TestAShipperSaysThatItsBackupIsExposedUntilItHasReplacedAllOfIt(t *testing.
 		b.settle()
 		b.wantExposure("afterwards", "")
 	}
+}
+
+func TestAnOldPublicKeyBelowTheNewOneIsRefusedAndFailsHealthMeanwhile(t *testing.T) {
+	b := newLightBench(t)
+	b.rekey(true)
+	b.restart()
+	b.settle()
+	old := must(os.ReadFile(b.keyFile))
+	b.rekey(true)
+	present := must(os.ReadFile(b.keyFile))
+	b.check(os.WriteFile(b.keyFile, slices.Concat(present, old), 0o600))
+	if _, err := storage.Open(storage.Config{Location: b.root, KeyFile: b.keyFile}); !strings.Contains(fmt.Sprint(err), "2 public keys") {
+		t.Error("a validator that starts with both gets", err)
+	}
+	b.check(b.survey(t.Context()))
+	b.wantExposure("with both in the file", reason.BackupKeyUnread)
+	b.check(os.WriteFile(b.keyFile, present, 0o600))
+	b.check(b.survey(t.Context()))
+	b.settle()
+	b.wantExposure("with the new one alone", "")
 }
 
 func TestARetiredKeyOpensNothingOfALeaver(t *testing.T) {

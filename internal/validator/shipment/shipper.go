@@ -116,6 +116,8 @@ type Shipper struct {
 	failures                                   [4]trouble
 	unread, unproven, holed, unrenewed, untidy trouble
 	exposed                                    exposure
+	// keyUnread is a grave warning while the key's file cannot be used.
+	keyUnread string
 }
 
 // New returns a shipper for a validator whose last checkpoint is at a point.

@@ -1,6 +1,7 @@
 package shipment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -84,7 +85,8 @@ func (s *Shipper) Status() Status {
 		silent = 0
 	}
 	return Status{
-		Height: s.wholeTo, Behind: max(late, silent, s.holed.lasted()), Warning: s.warning(late, silent), Exposure: s.exposed.warning,
+		Height: s.wholeTo, Behind: max(late, silent, s.holed.lasted()), Warning: s.warning(late, silent),
+		Exposure: cmp.Or(s.keyUnread, s.exposed.warning),
 	}
 }
 

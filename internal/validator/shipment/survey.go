@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/storage"
 )
 
@@ -145,17 +146,19 @@ func (s *Shipper) examine(ctx context.Context) (*Contents, line, error) {
 // readKeys takes up a backup key that has been replaced in its file.
 func (s *Shipper) readKeys() (keys, error) {
 	backups := s.Shelf.Storage
-	before := backups.KeyID()
+	before, warning := backups.KeyID(), ""
 	if err := backups.ReadKey(s.Cold); err != nil && backups.WriteOnly() && backups.SecondKey() == "" {
 		return keys{}, err
 	} else if err != nil {
 		s.Log.Warn("cannot read backup_key, and goes on with the key that it has", "error", err)
+		warning = reason.BackupKeyUnread
 	}
+	s.mu.Lock()
+	s.keyUnread = warning
 	if backups.KeyID() != before { // Whatever it has been given may be on its way under the old key.
-		s.mu.Lock()
 		s.rekeyedAt = later(s.saved, s.queue.last().point())
-		s.mu.Unlock()
 	}
+	s.mu.Unlock()
 	node, err := identity.PublicKey(s.Key)
 	shipper := append(fmt.Append(nil, node, slices.Sorted(slices.Values(s.Contracts))), backups.SecondKey()...)
 	hash := identity.Hash("calltree/shipper", shipper)
