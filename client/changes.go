@@ -25,6 +25,7 @@ type ChangeRange struct {
 	// Follow and ObserverAlone are as in Range.
 	Follow, ObserverAlone bool
 	// Streams asks for every block, with the counts from which a reader can tell that it has a deal's parts on all ledgers.
+	// Versions ignores it.
 	Streams bool
 }
 

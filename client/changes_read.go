@@ -184,7 +184,8 @@ func (r *changeReader) nextPage(ctx context.Context) (*vouchedPage, error) {
 		return nil, err
 	}
 	round := &changesRound{asked: &wire.ChangesRequest{
-		Permit: r.permit, From: r.place().position(), Mark: r.place().markBytes(), Key: r.key, Streams: r.Streams,
+		Permit: r.permit, From: r.place().position(), Mark: r.place().markBytes(), Key: r.key,
+		Streams: r.Streams && r.key == "",
 	}}
 	var err error
 	if r.ObserverAlone {

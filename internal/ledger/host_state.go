@@ -37,7 +37,7 @@ func (h *host) Get(key string, lock contract.Lock) []byte {
 	}
 	switch lock {
 	case contract.Unlocked:
-		value = h.ledger.store.Get(h.fullKey(key))
+		value = h.peek(h.fullKey(key))
 	case contract.ForUpdate:
 		value, verdict = h.ledger.taker.Read(h.owner(), h.at, h.keyToEdit(key), hold.Exclusive)
 	default:

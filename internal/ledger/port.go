@@ -241,28 +241,36 @@ func (p *presence) orderMarks() []*wire.PlannedHold {
 func (p *presence) committedTrace() []byte { return p.markTrace(p.orderMarks(), p.Trace) }
 
 // A dry run may be rejected because of what it was given in place of an outside system's result, and before any vote has named
-// the port. So every message that may rest on such a result names one port too.
+// the port. So every message that may rest on such a result names one port too. Failing that, it names a ledger on which
+// the dry run was given an amount in place of a hidden balance.
+
+func namesPort(unasked string) bool { return strings.Contains(unasked, "/") }
 
 func (p *presence) unaskedFor(to *peer) string {
-	if p.Unasked == "" || !to.has(rule.Ports) {
+	if p.Unasked == "" || !to.has(rule.Ports) || !namesPort(p.Unasked) && !to.has(rule.HiddenNotPeeked) {
 		return ""
 	}
 	return p.Unasked
 }
 
-func (p *presence) noteUnasked(name string) {
+func (l *shared) noteUnasked(p *presence, name string) {
 	if name == "" || !p.Tree.DryRun {
 		return
 	}
-	if _, _, err := request.SplitPort(name); err == nil {
+	_, _, notPort := request.SplitPort(name)
+	if notPort == nil || p.Unasked == "" && l.has(rule.HiddenNotPeeked) && request.CheckName("ledger", name) == nil {
 		p.Unasked = strings.Clone(name)
 	}
 }
 
-// abortedTrace says so if a dry run's failure may rest on a port that it has not asked.
+// abortedTrace says so if a dry run's failure may rest on a port that it has not asked, or on a balance that it has not seen.
 func (p *presence) abortedTrace(trace []byte) []byte {
 	if p.Unasked == "" {
 		return trace
 	}
-	return p.markTrace([]*wire.PlannedHold{{Key: p.Unasked, Mode: request.UnjudgedPort}}, trace)
+	mark := &wire.PlannedHold{Key: p.Unasked, Mode: request.UnjudgedDebit}
+	if namesPort(p.Unasked) {
+		mark.Mode = request.UnjudgedPort
+	}
+	return p.markTrace([]*wire.PlannedHold{mark}, trace)
 }

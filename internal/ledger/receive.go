@@ -172,7 +172,7 @@ func (l *strand) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 	if l.refuseGuess(p) {
 		return nil
 	}
-	p.noteUnasked(call.Unasked)
+	l.noteUnasked(p, call.Unasked)
 	if fault := l.takeSegment(p, call, from.Peer()); fault != nil {
 		if p.SegmentsRun == 0 {
 			l.leave(p, 0)
@@ -213,7 +213,7 @@ func (l *strand) onResult(from string, result *ledgerpb.Result) {
 	if l.refuseGuess(p) {
 		return
 	}
-	p.noteUnasked(result.Unasked)
+	l.noteUnasked(p, result.Unasked)
 	switch {
 	case result.GiveUp || result.Check || result.Turn:
 		l.onCallersWord(from, p, result)
@@ -231,7 +231,7 @@ func (l *strand) onFailure(from *peer, failure *ledgerpb.Failure) {
 			failure.Fault = l.allowForKeyChange(p, l.believe(from.Peer(), failure.Fault, p.isRoot()))
 		}
 		l.blameIfSilent(l.streams[failure.Root], failure.Fault)
-		p.noteUnasked(failure.Unasked)
+		l.noteUnasked(p, failure.Unasked)
 		l.failTree(p, failure.Fault, failure.Trace)
 	}
 }

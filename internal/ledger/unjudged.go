@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"harbourline.example/calltree/contract"
@@ -31,16 +32,35 @@ func (h *host) isHidden(key string) bool {
 	return !slices.ContainsFunc(h.Signers(), reads)
 }
 
-// assume refuses a debit if the root could not say that it was not judged. It lets a credit pass unsaid, since nearly every
-// payment has one, and only an overflow could fail it.
+// ampleAmount is what a dry run finds when it peeks at a hidden balance. It covers any likely debit, and leaves room for sums.
+const ampleAmount = 1 << 53
+
+// peek returns a committed value. A contract peeks at a balance to choose its way, and a dry run's trace shows which way it
+// went. So a hidden one is taken to be ample, as it is for a debit. A rejection may then rest on that, and says so.
+func (h *host) peek(key string) hold.Value {
+	if !h.ledger.has(rule.HiddenNotPeeked) || !h.mayNotJudge(key) {
+		return h.ledger.store.Get(key)
+	}
+	h.noteAssumed(-ampleAmount)
+	p := h.segment.presence
+	p.Unasked = cmp.Or(p.Unasked, h.ledger.name)
+	return hold.Balance(ampleAmount)
+}
+
 func (h *host) assume(key string, amount int64) hold.Verdict {
+	h.noteAssumed(amount)
+	return h.ledger.holds.Assume(h.owner(), h.at, key, amount)
+}
+
+// noteAssumed refuses a debit if the root could not say that it was not judged. It lets a credit pass unsaid, since nearly every
+// payment has one, and only an overflow could fail it.
+func (h *host) noteAssumed(amount int64) {
 	switch p := h.segment.presence; {
 	case h.segment.rootHas(rule.HiddenNotJudged):
 		p.UnjudgedDebit, p.UnjudgedCredit = p.UnjudgedDebit || amount < 0, p.UnjudgedCredit || amount > 0
 	case amount < 0:
 		h.reject(contract.Conflict, reason.RootTooOld, h.ledger.name, p.Tree.Root)
 	}
-	return h.ledger.holds.Assume(h.owner(), h.at, key, amount)
 }
 
 // noteUnjudged is for a root.

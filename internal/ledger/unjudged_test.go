@@ -107,3 +107,25 @@ func TestAProgramThatOnlyDrawsTheTreeShowsWhatWasNotJudged(t *testing.T) {
 		t.Errorf("the tree is drawn as\n%s", drawn)
 	}
 }
+
+func TestADryRunThatPeeksAtAHiddenBalanceFindsItAmpleAndSaysSo(t *testing.T) {
+	const ample = "{secret=9007199254740992}"
+	for _, c := range []struct{ script, want, unjudged string }{
+		{"peek secret", "rehearsed " + ample, "{[a] []}"},
+		{"call b [ peek secret ]", "rehearsed {" + ample, "{[b] []}"},
+		{"peek own-alice", "rehearsed {own-alice=10}", ""},
+		{"peek secret reject full", "rejected full", "{[a] []}"},
+		{"call b [ peek secret reject full ]", "rejected full", "{[b] []}"},
+		{"call b [ peek secret ] call c [ reject full ]", "rejected full", "{[b] []}"},
+	} {
+		w := newWorld(t, "a secret 10\nb secret 10\na own-alice 10", nil)
+		w.restarts = true
+		w.submit(asDryRun(w.fresh("t", "a", c.script), true))
+		if w.wantEnding("t", c.want); w.unjudged("t") != c.unjudged {
+			t.Errorf("%s left %q unjudged", c.script, w.unjudged("t"))
+		}
+	}
+	w := newWorld(t, "a secret 10", nil)
+	w.submit(w.fresh("real", "a", "peek secret"))
+	w.wantEnding("real", "committed {secret=10}")
+}

@@ -2,8 +2,10 @@ package validator
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/validator/keyindex"
 )
 
@@ -30,4 +32,10 @@ func (n *node) indexKeys(ctx context.Context, index *keyindex.Index) error {
 			failing = err != nil
 		}
 	}
+}
+
+// stored returns a key's committed value.
+func (n *node) stored(key string) (value hold.Value, err error) {
+	err = n.peek(func(r *replica) { value = slices.Clone(r.store.Get(key)) })
+	return value, err
 }

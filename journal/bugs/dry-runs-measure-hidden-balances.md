@@ -33,7 +33,9 @@ One case is left: a smaller credit to a hidden balance that already holds 2^62 o
 | also refuse when the balance is 2^62 or more | it closes the case, but tells anybody who can rehearse a credit that one bit of the balance |
 | cap balances at 2^62 | stored balances and programs of 397c831 may be above that |
 
-**Tests.** `TestADryRunJudgesOnlyTheBalancesThatASignerMayRead` and `TestEarlierClientsAreNotToldThatAHugeCreditWouldCommit` in `internal/ledger`, and `tools/faults/old-client-passes-hidden-debit.sh`.
+The refusal for earlier clients has since been removed, with the formats that they need.
+
+**Test.** `TestADryRunJudgesOnlyTheBalancesThatASignerMayRead` in `internal/ledger`.
 
 **Limits.** A contract that reads a hidden balance can still tell of it, and a real call that is rejected still does. A call that has passed through a ledger of format 4 is judged as before, since
 its root might not be able to say that it was not.

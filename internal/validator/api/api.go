@@ -15,6 +15,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -62,6 +63,8 @@ type Config struct {
 	Report func([]throttle.Backlog)
 	// Keys, if set, finds the versions of a record quickly.
 	Keys *keyindex.Index
+	// Stored, if set, returns the committed value of contract/rest, or nil.
+	Stored func(key string) (hold.Value, error)
 	// Fate says what became of a tree on this ledger.
 	Fate func(*wire.FateRequest) (*wire.FateResponse, error)
 	// Survey gathers what depends on a contract.

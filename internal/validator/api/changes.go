@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
@@ -26,9 +27,6 @@ const (
 	changedBlockBytes = 32
 	// A step of a rule counts as so many bytes read, and a block as so many more than it has.
 	ruleStepBytes, blockOverhead = 4, 1 << 10
-	// A block that the index of records has ruled out counts for this much.
-	skippedBlockBytes = 16
-	mostSkipped       = scannedBytes / 2 / skippedBlockBytes
 )
 
 // Changes implements the service.
@@ -69,20 +67,26 @@ func (s *Server) changesFor(ctx context.Context, who viewer, asked *wire.Changes
 	case from >= next:
 		return new(wire.ChangesResponse), nil
 	}
+	stored, err := s.storedValue(asked.Key)
+	if err != nil {
+		return nil, unavailable(err)
+	}
 	line := s.turnsFrom(past, from)
 	if line == s.reading && from+followerBlocks >= next {
 		line = s.changing
 	}
 	var reply *wire.ChangesResponse
-	err := line.take(ctx, who.key, func() (err error) {
-		reply, err = s.readChanges(who, past, asked)
+	err = line.take(ctx, who.key, func() (err error) {
+		reply, err = s.readChanges(who, past, asked, stored)
 		return err
 	})
 	return reply, err
 }
 
 // readChanges judges by the newest view, since the request may have waited for long.
-func (s *Server) readChanges(who viewer, past *archive.Archive, asked *wire.ChangesRequest) (*wire.ChangesResponse, error) {
+func (s *Server) readChanges(
+	who viewer, past *archive.Archive, asked *wire.ChangesRequest, stored hold.Value,
+) (*wire.ChangesResponse, error) {
 	view := s.config.Backend.View()
 	if view == nil {
 		return nil, errNotReady()
@@ -95,6 +99,9 @@ func (s *Server) readChanges(who viewer, past *archive.Archive, asked *wire.Chan
 		return nil, errNotReady()
 	}
 	p := &changePage{sight: newSight(view, who, reader, asked.Key), asked: asked, mark: asked.Mark, newest: view.Height}
+	if p.key != "" {
+		p.chooseSearch(stored)
+	}
 	switch err := errors.Join(s.fillChanges(p, past, view), p.err); {
 	case errors.Is(err, errUnlogged):
 		first, err := firstLogged(past, asked.From.GetHeight())
@@ -112,17 +119,19 @@ func (s *Server) fillChanges(p *changePage, past *archive.Archive, view *ledger.
 	from, local, more := p.asked.From.GetHeight(), past.LocalFrom(), true
 	_, next := past.Span()
 	last := min(next-1, view.Height, cmp.Or(p.asked.DigestUntil.GetHeight(), next))
-	add := func(block *changedBlock) (consecutive bool) {
-		more, from = p.add(block), from+1
-		if more && p.key != "" && from < last && p.page.Next != nil {
-			wanted := s.config.Keys.Next(view.CutDigest, p.key, from, min(last, from+mostSkipped))
-			from, p.scanned = wanted, p.scanned+int(wanted-from)*skippedBlockBytes
+	if p.key != "" {
+		last = min(last, from+mostSkipped)
+	}
+	add := func(block *changedBlock, extraBytes int) (consecutive bool) {
+		more, from, p.named = p.add(block, extraBytes), from+1, false
+		if more && from < last && p.page.Next != nil {
+			from, p.named = s.skip(p, view, from, last)
 		}
 		return more && from == block.header.Height+1
 	}
 	for more && from <= last && p.err == nil {
 		if block := s.changed.find(view.CutDigest, from); block != nil {
-			add(block)
+			add(block, 0)
 			continue
 		}
 		more = false
@@ -132,14 +141,15 @@ func (s *Server) fillChanges(p *changePage, past *archive.Archive, view *ledger.
 			if p.err != nil {
 				return false
 			}
+			extraBytes := 0
 			if archived.Height < local {
-				p.scanned += coldBlockBytes
+				extraBytes = coldBlockBytes
 			}
-			consecutive := add(block)
+			consecutive := add(block, extraBytes)
 			if block.whole && (archived.Height+followerBlocks >= next || p.page.Next.GetIndex() < request.EndOfBlock) {
 				s.changed.keep(view.CutDigest, block)
 			}
-			return consecutive && s.changed.find(view.CutDigest, from) == nil
+			return consecutive && from <= last && s.changed.find(view.CutDigest, from) == nil
 		})
 		if err != nil {
 			return err
@@ -177,19 +187,30 @@ type changePage struct {
 	// quiet is the last block, if that has nothing to show.
 	quiet          *wire.ChangedBlock
 	shown, scanned int
-	err            error
+	// stepsBefore are the steps of rules that have been charged.
+	stepsBefore int
+	err         error
+
+	// These are for one record's versions (versions.go). named says that the index has named the present block, and noVerdict
+	// that the rule has none for the key, whatever its value.
+	search           search
+	named, noVerdict bool
+	inVain           int
 }
 
 // full lets a digest go further than a page, so that it covers any that an honest validator has given.
 func (p *changePage) full() bool {
-	scanned := p.scanned + p.reader.Steps()*ruleStepBytes
+	scanned := max(p.scanned, p.inVain)
+	if p.key == "" {
+		scanned += (p.reader.Steps() - p.stepsBefore) * ruleStepBytes
+	}
 	if p.asked.DigestUntil != nil {
 		return p.shown >= 2*pageBytes || scanned >= 2*scannedBytes
 	}
 	return p.shown >= pageLimit(p.asked.PageBytes) || scanned >= scannedBytes
 }
 
-func (p *changePage) add(block *changedBlock) (more bool) {
+func (p *changePage) add(block *changedBlock, extraBytes int) (more bool) {
 	header, until := block.header, p.asked.DigestUntil
 	first, end := uint32(0), uint32(request.EndOfBlock)
 	if header.Height == p.asked.From.GetHeight() {
@@ -212,8 +233,9 @@ func (p *changePage) add(block *changedBlock) (more bool) {
 		return false
 	}
 	p.mark = nil
+	shown := p.shown
 	p.show(block, first, end)
-	p.scanned += block.bytes
+	p.charge(block.bytes+extraBytes, p.shown > shown)
 	return p.page.Next.Index == request.EndOfBlock && header.Height != until.GetHeight() && !p.full()
 }
 
@@ -223,18 +245,22 @@ func (p *changePage) show(block *changedBlock, first, end uint32) {
 	shown := &wire.ChangedBlock{
 		Height: header.Height, TimeMs: header.TimeMs, Mark: request.Mark(header), Cuts: max(header.Cuts, header.Cut.GetNumber()),
 	}
-	n := first
-	for ; n < end && int(n) < len(block.Pieces) && (n == first || !p.full()); n++ {
-		p.shown += p.see(block.Pieces[n], shown)
+	n, pieces := first, block.Pieces
+	if p.search == noBlock {
+		pieces = nil
 	}
-	if int(n) >= len(block.Pieces) {
+	for ; n < end && int(n) < len(pieces) && (n == first || !p.full()); n++ {
+		p.shown += p.see(pieces[n], shown)
+	}
+	if int(n) >= len(pieces) || p.key != "" && len(shown.Deals) == 0 { // Only a block that has the key has been read in pieces.
 		n = request.EndOfBlock
 	}
-	if p.asked.Streams {
+	streams := p.asked.Streams && p.key == ""
+	if streams {
 		shown.Streams = block.Streams
 	}
 	p.page.Next, p.quiet = &wire.Position{Height: header.Height, Index: n}, shown
-	if p.asked.Streams || shown.Unjudged || len(shown.Deals)+len(shown.Balances) > 0 {
+	if streams || shown.Unjudged || len(shown.Deals)+len(shown.Balances) > 0 {
 		p.page.Blocks, p.quiet = append(p.page.Blocks, shown), nil
 		p.shown += changedBlockBytes + (&wire.ChangedBlock{Streams: shown.Streams}).SizeVT()
 	}
@@ -245,6 +271,7 @@ func (p *changePage) reply() (*wire.ChangesResponse, error) {
 		return new(wire.ChangesResponse), nil
 	}
 	if p.quiet != nil {
+		p.quiet.Unjudged = p.noVerdict
 		p.page.Blocks = append(p.page.Blocks, p.quiet)
 	}
 	p.page.Rules = p.fingerprint

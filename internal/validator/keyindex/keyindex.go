@@ -61,23 +61,24 @@ func hashOf(key string) uint64 {
 }
 
 // Next returns the first height, from one above zero up to another, at which a record may have been written, or else that other.
-func (x *Index) Next(cut []byte, key string, from, last uint64) uint64 {
+// It reports whether a file has named that height, as against there being no file.
+func (x *Index) Next(cut []byte, key string, from, last uint64) (height uint64, named bool) {
 	if x == nil {
-		return from
+		return from, false
 	}
 	x.wanted.Store(true)
 	for hash := hashOf(key); from < last; {
 		stretch, place := (from-1)/Stretch, (from-1)%Stretch
 		found, err := search(x.file(cut, stretch), hash+place)
 		if err != nil {
-			return from
+			return from, false
 		}
 		from = stretch*Stretch + 1 + min(found-hash, Stretch)
 		if found-hash < Stretch {
-			break
+			return min(from, last), from < last
 		}
 	}
-	return min(from, last)
+	return min(from, last), false
 }
 
 // search returns a file's first entry that is at least some number, or else one that is of no key near it.

@@ -57,7 +57,7 @@ func TestOnlyTheBlocksOfARecordsVersionsAreRead(t *testing.T) {
 	}
 	candidates := func(cut string) (heights []uint64) {
 		for height := past.oldest; ; height++ {
-			height = index.Next([]byte(cut), "c/rare", height, past.next)
+			height, _ = index.Next([]byte(cut), "c/rare", height, past.next)
 			if height == past.next {
 				return heights
 			}
