@@ -17,8 +17,8 @@ type Unjudged struct {
 	Ports []string `json:"ports,omitempty"`
 }
 
-// Unjudged returns nil unless this is a dry run that has taken something for granted. One that would not commit names only a port,
-// or a ledger on which it has peeked at a hidden balance.
+// Unjudged returns nil unless this is a dry run that has taken something for granted. One that would not commit names only a
+// port, or a ledger on which it has peeked at a hidden balance.
 func (o *Outcome) Unjudged() *Unjudged {
 	named := map[string][]string{}
 	for _, mark := range o.marks() {

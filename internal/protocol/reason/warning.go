@@ -15,8 +15,8 @@ const (
 		"Delete the old versions in the folder that its log names"
 	BackupVersionsUnknown = "its bucket may keep old versions of its backup that are plain, or that a retired backup_key opens. " +
 		"Allow its credentials to list and read versions"
-	BackupKeyUnread = "it cannot use the file that backup_key names, and goes on with the key that it had, which may be a retired one. " +
-		"Its log says why"
+	BackupKeyUnread = "it cannot use the file that backup_key names, and goes on with the key that it had, " +
+		"which may be a retired one. Its log says why"
 )
 
 // IsGrave reports whether a warning is one of those.

@@ -69,7 +69,8 @@ func (m *market) Archive() *archive.Archive    { return m.past }
 
 func newMarket(t *testing.T, rule string) *market {
 	contracts := []contract.Definition{{Name: "tender", Version: 1, Program: must(script.Compile("tender", tender+rule))}}
-	config := testbed.Config{Members: []string{"alice", "bob"}, Ledgers: []testbed.LedgerConfig{{Name: "cash", Contracts: contracts}}}
+	config := testbed.Config{Members: []string{"alice", "bob"}}
+	config.Ledgers = []testbed.LedgerConfig{{Name: "cash", Contracts: contracts}}
 	m := &market{t: t, ledger: must(testbed.New(config))[0], past: must(archive.Open(t.TempDir(), 0, 0))}
 	t.Cleanup(func() { _ = m.past.Close() })
 	m.index = &keyindex.Index{Dir: t.TempDir()}

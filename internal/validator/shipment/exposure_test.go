@@ -52,7 +52,8 @@ func TestAnOldPublicKeyBelowTheNewOneIsRefusedAndFailsHealthMeanwhile(t *testing
 	b.rekey(true)
 	present := must(os.ReadFile(b.keyFile))
 	b.check(os.WriteFile(b.keyFile, slices.Concat(present, old), 0o600))
-	if _, err := storage.Open(storage.Config{Location: b.root, KeyFile: b.keyFile}); !strings.Contains(fmt.Sprint(err), "2 public keys") {
+	_, err := storage.Open(storage.Config{Location: b.root, KeyFile: b.keyFile})
+	if !strings.Contains(fmt.Sprint(err), "2 public keys") {
 		t.Error("a validator that starts with both gets", err)
 	}
 	b.check(b.survey(t.Context()))
