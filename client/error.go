@@ -75,6 +75,8 @@ type Error struct {
 	Expires time.Time
 
 	cause error
+	// certified is the cause that a ledger has given, if any.
+	certified reason.Cause
 }
 
 func (e *Error) Error() string {
@@ -154,6 +156,7 @@ func faultError(fault *wire.Fault) *Error {
 		Method:     fault.GetMethod(),
 		Reason:     fault.GetReason(),
 		RetryAfter: time.Duration(fault.GetRetryAfterMs()) * time.Millisecond,
+		certified:  reason.Cause(fault.GetCause()),
 	}
 }
 

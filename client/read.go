@@ -3,13 +3,16 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -99,7 +102,8 @@ func (c *Client) Status(ctx context.Context, signer Signer, ledger, submitter, i
 	return outcomes[0], nil
 }
 
-// Statuses is Status for up to 1,000 ids in one query. They share one statement, so a receipt of any of them shows them all.
+// Statuses is Status for up to 1,000 ids in one query, or in several if their outcomes are too large for one answer. Those of
+// one answer share a statement, so a receipt of any of them shows them all.
 func (c *Client) Statuses(ctx context.Context, signer Signer, ledger, submitter string, ids ...string) ([]*Outcome, error) {
 	if len(ids) > limits.QueryItems {
 		return nil, rejected(contract.Invalid, "", fmt.Errorf("there are %d ids, and the limit is %d", len(ids), limits.QueryItems))
@@ -112,7 +116,19 @@ func (c *Client) Statuses(ctx context.Context, signer Signer, ledger, submitter 
 		}
 		query.Calls = append(query.Calls, call)
 	}
-	return c.confirmed(ctx, func(ctx context.Context) (receipt.Statement, error) { return c.query(ctx, ledger, signer, query) })
+	ask := func(ctx context.Context) (receipt.Statement, error) { return c.query(ctx, ledger, signer, query) }
+	outcomes, err := c.confirmed(ctx, ask)
+	if failure, _ := errors.AsType[*Error](err); failure == nil || failure.certified != reason.AnswerTooLarge || len(ids) < 2 {
+		return outcomes, err
+	}
+	for half := range slices.Chunk(ids, (len(ids)+1)/2) {
+		some, err := c.Statuses(ctx, signer, ledger, submitter, half...)
+		if err != nil {
+			return nil, err
+		}
+		outcomes = append(outcomes, some...)
+	}
+	return outcomes, nil
 }
 
 // query asks a question that travels alone, and waits for its answer.

@@ -204,6 +204,9 @@ func (l *ids) idReused(call *request.Call) *wire.Fault {
 func (l *ids) emitClash(call *request.Call, used *usedID) {
 	outcome := unstarted(call, wire.Status_STATUS_REJECTED)
 	outcome.Fault = l.idReused(call)
+	if l.has(rule.NameClashesStop) && call.Method == l.name+"/"+request.MarkMethod && strings.HasSuffix(call.Id, request.MarkBegun) {
+		outcome.Fault.Code = contract.Invalid
+	}
 	if l.allMaySee(call.Signers, used) && l.actorsSee(call, used.outcome.Method) {
 		outcome.Standing = brief(used.outcome)
 	}

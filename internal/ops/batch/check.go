@@ -18,6 +18,24 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
+// checkOpen is Check for the lines that may still run. One whose id has a final outcome never does, so it does not matter if an
+// upgrade has left its contract unable to take it. The ledger is asked which those are only if the check of all lines fails.
+func (s Sender) checkOpen(ctx context.Context, name string, lines []*Line) error {
+	err := s.Check(ctx, name, lines)
+	if err == nil || errors.Is(err, client.ErrUnknown) {
+		return err
+	}
+	open, unanswered := s.without(ctx, lines, func(o *client.Outcome) bool { return !isOpen(o) })
+	if unanswered != nil || len(open) == len(lines) {
+		return err
+	}
+	if err := s.Check(ctx, name, open); err != nil {
+		return fmt.Errorf("%w\nAn earlier run has had %d of the %d lines decided. --outcomes shows which have been paid, and no "+
+			"file under a new name may have those", err, len(lines)-len(open), len(lines))
+	}
+	return nil
+}
+
 // Check rehearses one line of each shape, and names those that their contracts cannot take. A rejection uses up an id, so a
 // misnamed column must be found before it has had every line rejected. Whatever depends on the ledger's state is left to the run.
 // The error is a client.Error if a rehearsal showed nothing, in which case the file may be right.

@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ops/view"
+	"harbourline.example/calltree/wire"
 )
 
 // Job is one run of a file, from its checks to its verdict.
@@ -29,11 +30,20 @@ type Job struct {
 func (s Sender) Begin(ctx context.Context, file *File) (*Job, error) {
 	job := &Job{Tally: newTally(len(file.Lines), s.Booked), sender: s}
 	err := job.clear(ctx, file)
-	if _, unanswered := errors.AsType[*client.Error](err); unanswered {
-		job.claim.lines, job.unanswered = file.Lines, fmt.Errorf("the file could not be checked, so nothing was sent: %w", err)
-		return job, nil
+	switch failure, asked := errors.AsType[*client.Error](err); {
+	case !asked:
+		return job, err
+	case isDenial(failure):
+		return job, fmt.Errorf("the file could not be checked, so nothing was sent: %w\nThe same command will be turned down "+
+			"again. This says nothing of earlier runs, so keep the file and its name as they are", err)
 	}
-	return job, err
+	job.claim.lines, job.unanswered = file.Lines, fmt.Errorf("the file could not be checked, so nothing was sent: %w", err)
+	return job, nil
+}
+
+// isDenial reports whether a ledger has turned a request down for its key or its form, which no repeat can change.
+func isDenial(failure *client.Error) bool {
+	return failure.Code == contract.Unauthorized || failure.Code == contract.Invalid
 }
 
 func (j *Job) clear(ctx context.Context, file *File) (err error) {
@@ -55,9 +65,9 @@ func (j *Job) clear(ctx context.Context, file *File) (err error) {
 	// Each of these takes some blocks, which is long between distant sites, so they overlap.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	heights := ahead(func() (map[string]uint64, error) { return s.heights(ctx, file.Lines) })
+	heads := ahead(func() (map[string]*wire.Header, error) { return s.heads(ctx, file.Lines) })
 	rehearse := func(lines []*Line) func() (bool, error) {
-		return ahead(func() (bool, error) { return true, s.Check(ctx, file.source, lines) })
+		return ahead(func() (bool, error) { return true, s.checkOpen(ctx, file.source, lines) })
 	}
 	rehearsed := rehearse(file.Lines)
 	j.claim, err = s.findClaim(ctx, file.name, file.Lines)
@@ -76,10 +86,10 @@ func (j *Job) clear(ctx context.Context, file *File) (err error) {
 	if _, err := rehearsed(); err != nil {
 		return err
 	}
-	if j.sender.began, err = heights(); err != nil {
+	if j.sender.began, err = heads(); err != nil {
 		return err
 	}
-	return s.begin(ctx, j.claim)
+	return j.sender.begin(ctx, j.claim)
 }
 
 // ahead starts some work, and returns a function that waits for its result.

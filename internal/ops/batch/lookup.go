@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -124,29 +125,55 @@ func (s Sender) ask(ctx context.Context, q question, ids []string) ([]*client.Ou
 	return s.Client.Statuses(ctx, s.Keys[q.asker.submitter], q.asker.ledger, q.about, ids...)
 }
 
+// without returns, in their order, the lines whose ids have no outcome of some kind.
+func (s Sender) without(ctx context.Context, lines []*Line, is func(*client.Outcome) bool) ([]*Line, error) {
+	var found sync.Map
+	err := s.askAll(ctx, idsOf(lines), func(q question, id string, outcome *client.Outcome) error {
+		if is(outcome) {
+			found.Store(idKey{q.about, id}, nil)
+		}
+		return nil
+	})
+	return slices.DeleteFunc(slices.Clone(lines), func(line *Line) bool {
+		_, has := found.Load(idKey{line.Signers[0], line.ID})
+		return has
+	}), err
+}
+
 // findStatus returns an outcome of some kind, if any of the ids has one.
 func (s Sender) findStatus(
 	ctx context.Context, ids map[question][]string, is func(*client.Outcome) bool,
 ) (*client.Outcome, error) {
 	var found atomic.Pointer[client.Outcome]
+	err := s.askAll(ctx, ids, func(_ question, _ string, outcome *client.Outcome) error {
+		if !is(outcome) {
+			return nil
+		}
+		found.Store(outcome)
+		return errors.New("found") // That ends the other queries.
+	})
+	if found.Load() == nil {
+		return nil, err
+	}
+	return found.Load(), nil
+}
+
+// askAll gives the outcome of each id to a function, from several goroutines, until that or a query fails.
+func (s Sender) askAll(ctx context.Context, ids map[question][]string, take func(question, string, *client.Outcome) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(askedAtOnce)
 	for q, all := range ids {
 		for some := range slices.Chunk(all, askedTogether) {
 			group.Go(func() error {
 				outcomes, err := s.ask(ctx, q, some)
-				if n := slices.IndexFunc(outcomes, is); n >= 0 {
-					found.Store(outcomes[n])
-					return errors.New("found") // That ends the other queries.
+				for n := 0; n < len(outcomes) && err == nil; n++ {
+					err = take(q, some[n], outcomes[n])
 				}
 				return err
 			})
 		}
 	}
-	if err := group.Wait(); found.Load() == nil {
-		return nil, err
-	}
-	return found.Load(), nil
+	return group.Wait()
 }
 
 func isKnown(outcome *client.Outcome) bool { return outcome.Status != wire.Status_STATUS_UNKNOWN }

@@ -19,7 +19,7 @@ import (
 
 const (
 	markMethod = "/" + request.MarkMethod
-	markBegun  = "-batch-begun"
+	markBegun  = request.MarkBegun
 	markEnded  = "-batch-ended"
 )
 
@@ -190,7 +190,10 @@ func (s Sender) begin(ctx context.Context, c claim) error {
 	if err := s.leave(ctx, c, c.marks[:1]); err != nil {
 		return err
 	}
-	return s.leave(ctx, c, c.marks[1:])
+	if err := s.leave(ctx, c, c.marks[1:]); err != nil {
+		return err
+	}
+	return s.usePrefixIDs(ctx, c)
 }
 
 // end records that every line has had its final outcome, and that those have been reported.
@@ -207,6 +210,11 @@ func (s Sender) end(ctx context.Context, c claim) error {
 
 // leave fails unless each mark's ledger certifies that the mark has its id.
 func (s Sender) leave(ctx context.Context, c claim, marks []mark) error {
+	return s.leaveUnless(ctx, c, marks, func(taken *Line) error { return c.takenAt(taken.owner()) })
+}
+
+// leaveUnless is leave with the error for a mark whose id another call has.
+func (s Sender) leaveUnless(ctx context.Context, c claim, marks []mark, clash func(*Line) error) error {
 	var calls []*Line
 	for _, m := range marks {
 		calls = append(calls, c.call(m))
@@ -214,8 +222,8 @@ func (s Sender) leave(ctx context.Context, c claim, marks []mark) error {
 	s.Terms.ContractVersion, s.Progress, s.foresees = request.MarkVersion, nil, s.Terms.DryRun
 	return s.send(ctx, calls, func(r Result) error {
 		switch failure, _ := errors.AsType[*client.Error](r.Err); {
-		case failure != nil && failure.Code == client.CodeIDReused:
-			return c.takenAt(r.owner())
+		case errors.Is(r.Err, client.ErrInvalid) && r.Outcome != nil:
+			return clash(r.Line)
 		case failure != nil && failure.Code == client.CodeTooOld:
 			return c.tooOld(r.owner(), r.Outcome)
 		case r.Outcome != nil && errors.Is(r.Err, client.ErrRejected):

@@ -51,8 +51,9 @@ var certified = sync.OnceValues(func() (*receipt.Trust, map[string]receipt.State
 	trust, statements := must(receipt.FromGenesis(founding.Bytes)), map[string]receipt.Statement{}
 	proof := &wire.Proof{Salt: make([]byte, 16), Leaf: must(proto.Marshal(&wire.Leaf{}))}
 	leafRoot := merkle.New([][32]byte{merkle.LeafHash(proof.Salt, proof.Leaf)}).Root()
+	digest := append(make([]byte, sha256.Size), limits.Format)
 	for _, root := range roots {
-		block := certifytest.NewChain(founding.ID, committees[root]).Append(&wire.Header{LeafRoot: leafRoot[:]})
+		block := certifytest.NewChain(founding.ID, committees[root]).Append(&wire.Header{LeafRoot: leafRoot[:], StateDigest: digest})
 		statements[root] = must(trust.Verify(&wire.Receipt{Version: limits.Version, Ledger: root, Certificate: block, Proof: proof}))
 	}
 	return trust, statements

@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
 )
 
 // CodeNotSent is the code of a line that a run did not reach. An earlier run may have.
@@ -44,8 +45,8 @@ type Sender struct {
 
 	// foresees is set in a run that pays nothing, and must still give the outcomes of lines whose ids have been used.
 	foresees bool
-	// began has the roots' heights, if they have been asked for already.
-	began map[string]uint64
+	// began has a recent header of each root, if those have been asked for already.
+	began map[string]*wire.Header
 }
 
 // Result is what became of a line.
@@ -71,7 +72,7 @@ var errSilence = errors.New("no call has got through in the time allowed")
 // Send sends the lines, and reports each one's result in their order. If it is cut short, it reports the rest as not known.
 // It fails if it has seen a cut lose a line that it had already reported.
 func (s Sender) Send(ctx context.Context, lines []*Line, report func(Result) error) error {
-	began, err := s.heights(ctx, lines)
+	began, err := s.heads(ctx, lines)
 	if err != nil {
 		return giveUp(lines, err, report)
 	}
@@ -88,7 +89,7 @@ func (s Sender) Send(ctx context.Context, lines []*Line, report func(Result) err
 		if last := newest[root]; last == nil || last.Statement.Header().Height < o.Statement.Header().Height {
 			newest[root] = o
 		}
-		r.Repeat = o.Height != 0 && o.Height <= began[root]
+		r.Repeat = o.Height != 0 && o.Height <= began[root].Height
 		return report(r)
 	})
 	for _, o := range newest {
@@ -118,23 +119,23 @@ func giveUp(lines []*Line, cause error, report func(Result) error) error {
 	return nil
 }
 
-// heights returns how far each root ledger has come. An outcome's own mark of a repeat will not do, since a call that the
+// heads returns how far each root ledger has come. An outcome's own mark of a repeat will not do, since a call that the
 // client sends to a second validator is repeated too.
-func (s Sender) heights(ctx context.Context, lines []*Line) (map[string]uint64, error) {
+func (s Sender) heads(ctx context.Context, lines []*Line) (map[string]*wire.Header, error) {
 	if s.began != nil {
 		return s.began, nil
 	}
-	heights := map[string]uint64{}
+	heads := map[string]*wire.Header{}
 	for _, line := range lines {
-		if ledger := line.Ledger(); heights[ledger] == 0 {
+		if ledger := line.Ledger(); heads[ledger] == nil {
 			known, err := s.statuses(ctx, line.owner(), line.ID)
 			if err != nil {
 				return nil, err
 			}
-			heights[ledger] = known[0].Statement.Header().Height
+			heads[ledger] = known[0].Statement.Header()
 		}
 	}
-	return heights, nil
+	return heads, nil
 }
 
 // news is what a callback says of the line at a place.

@@ -22,6 +22,8 @@ const AnyMethod = "*"
 const (
 	MarkMethod  = "batch-prefix.mark"
 	MarkVersion = math.MaxUint32
+	// MarkBegun ends the id of the mark that gives a name to a file.
+	MarkBegun = "-batch-begun"
 )
 
 // latestExpiryMs is the end of the year 9999, which every language can still write as a date.
