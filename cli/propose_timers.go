@@ -4,16 +4,22 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
 func (app App) proposeTimers() *cobra.Command {
 	var except []string
-	command := app.proposal("timers LEDGER", "Release the timers that are held after a cut",
+	verdict := new(wire.TimerVerdict)
+	command := app.proposal("timers LEDGER", "Release the timers that are held after a cut, or decide on those in doubt",
 		"timers repos --except repo/mature/loan7 --out release.proposal", 0,
 		func(proposal *wire.Proposal, _ []string, now standing) error {
+			if verdict.SizeVT() > 0 {
+				return proposeVerdict(proposal, proto.CloneOf(verdict), now)
+			}
 			if now.HeldTimers == nil {
 				return fmt.Errorf("%s holds no timers, so %w", now.Ledger, errNoChange)
 			}
@@ -26,7 +32,39 @@ func (app App) proposeTimers() *cobra.Command {
 		})
 	command.Flags().StringArrayVar(&except, "except", nil,
 		"go on holding the timers whose contract/name begins with this `prefix`; it may be repeated")
+	const named = "; a final * makes it a prefix, and it may be repeated"
+	command.Flags().StringArrayVar(&verdict.Fired, "fired", nil, "end the timer in doubt with this `contract/name` as a split"+named)
+	command.Flags().StringArrayVar(&verdict.Unfired, "unfired", nil, "let the timer in doubt with this `contract/name` fire"+named)
+	command.Flags().StringVar(&verdict.UnheardPeer, "unheard", "",
+		"let any call set timers again, since no lost call will be made again whose timers have fired on this `peer`")
+	for _, flag := range []string{"fired", "unfired", "unheard"} {
+		command.MarkFlagsMutuallyExclusive("except", flag)
+	}
 	return command
+}
+
+func proposeVerdict(proposal *wire.Proposal, verdict *wire.TimerVerdict, now standing) error {
+	if !rule.TimersKeepPlaces.In(now.Format) {
+		return fmt.Errorf("%s must first switch to format %d", now.Ledger, rule.TimersKeepPlaces)
+	}
+	if err := request.FlawOfVerdict(now.Cut, verdict).Err(); err != nil {
+		return usageError("%v", err)
+	}
+	verdict.Height, proposal.Change = now.Height, &wire.Proposal_TimerVerdict{TimerVerdict: verdict}
+	return nil
+}
+
+func describeTimerVerdict(t table, verdict *wire.TimerVerdict) {
+	t.row("Change", fmt.Sprintf("DECIDE on timers in doubt, which were set up to block %d", verdict.GetHeight()))
+	for _, name := range verdict.GetFired() {
+		t.row("  has fired", fmt.Sprintf("%q ends as a split, and never fires", name))
+	}
+	for _, name := range verdict.GetUnfired() {
+		t.row("  has not fired", fmt.Sprintf("%q fires, and pays twice if that is wrong", name))
+	}
+	if peer := verdict.GetUnheardPeer(); peer != "" {
+		t.row("  unheard peer", fmt.Sprintf("any call may set timers, so one that fired on %q may fire again with its call", peer))
+	}
 }
 
 func describeRelease(t table, kept *wire.HeldTimers) {

@@ -236,6 +236,8 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		describePortRepair(t, change.PortRepair)
 	case *wire.Proposal_HeldTimers:
 		describeRelease(t, change.HeldTimers)
+	case *wire.Proposal_TimerVerdict:
+		describeTimerVerdict(t, change.TimerVerdict)
 	case *wire.Proposal_Upgrade:
 		describeUpgrade(t, change.Upgrade)
 	case *wire.Proposal_Fence:

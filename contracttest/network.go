@@ -175,7 +175,8 @@ func (n *Network) execute(l *testbed.Ledger, payload *wire.Payload) *ledger.Resu
 			n.record(outcome)
 		}
 		if e := leaf.GetEvent(); request.ForParties(leaf.Leaf) {
-			n.events[len(n.events)-1].Parties = e.Parties // The copy comes just after the event.
+			last := &n.events[len(n.events)-1] // The copies come just after the event.
+			last.Parties = slices.Concat(last.Parties, e.Parties)
 		} else if e != nil && !request.IsJournal(e) {
 			n.events = append(n.events, Event{Contract: l.Name + "/" + e.Contract, Name: e.Name, ID: e.Id, Data: e.Data})
 		}

@@ -724,6 +724,7 @@ type Proposal struct {
 	//	*Proposal_Port
 	//	*Proposal_PortRepair
 	//	*Proposal_HeldTimers
+	//	*Proposal_TimerVerdict
 	Change        isProposal_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -995,6 +996,15 @@ func (x *Proposal) GetHeldTimers() *HeldTimers {
 	return nil
 }
 
+func (x *Proposal) GetTimerVerdict() *TimerVerdict {
+	if x != nil {
+		if x, ok := x.Change.(*Proposal_TimerVerdict); ok {
+			return x.TimerVerdict
+		}
+	}
+	return nil
+}
+
 type isProposal_Change interface {
 	isProposal_Change()
 }
@@ -1096,6 +1106,10 @@ type Proposal_HeldTimers struct {
 	HeldTimers *HeldTimers `protobuf:"bytes,70,opt,name=held_timers,json=heldTimers,proto3,oneof"`
 }
 
+type Proposal_TimerVerdict struct {
+	TimerVerdict *TimerVerdict `protobuf:"bytes,62,opt,name=timer_verdict,json=timerVerdict,proto3,oneof"`
+}
+
 func (*Proposal_Rotation) isProposal_Change() {}
 
 func (*Proposal_Member) isProposal_Change() {}
@@ -1135,6 +1149,8 @@ func (*Proposal_Port) isProposal_Change() {}
 func (*Proposal_PortRepair) isProposal_Change() {}
 
 func (*Proposal_HeldTimers) isProposal_Change() {}
+
+func (*Proposal_TimerVerdict) isProposal_Change() {}
 
 // Reopening confirms what a ledger allows after its cut. It stays closed until then.
 type Reopening struct {
@@ -1951,7 +1967,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\x12\x1f\n" +
 	"\vblock_steps\x18\x06 \x01(\rR\n" +
 	"blockSteps\x12$\n" +
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xff\b\n" +
+	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xc1\t\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1993,7 +2009,8 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\vport_repair\x18= \x01(\v2\x17.calltree.v1.PortRepairH\x00R\n" +
 	"portRepair\x12:\n" +
 	"\vheld_timers\x18F \x01(\v2\x17.calltree.v1.HeldTimersH\x00R\n" +
-	"heldTimersB\b\n" +
+	"heldTimers\x12@\n" +
+	"\rtimer_verdict\x18> \x01(\v2\x19.calltree.v1.TimerVerdictH\x00R\ftimerVerdictB\b\n" +
 	"\x06changeJ\x06\b\xcc\x03\x10\xcd\x03\"9\n" +
 	"\tReopening\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
@@ -2095,6 +2112,7 @@ var file_calltree_v1_consortium_proto_goTypes = []any{
 	(*Port)(nil),               // 22: calltree.v1.Port
 	(*PortRepair)(nil),         // 23: calltree.v1.PortRepair
 	(*HeldTimers)(nil),         // 24: calltree.v1.HeldTimers
+	(*TimerVerdict)(nil),       // 25: calltree.v1.TimerVerdict
 }
 var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	4,  // 0: calltree.v1.Genesis.members:type_name -> calltree.v1.Member
@@ -2122,18 +2140,19 @@ var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	22, // 22: calltree.v1.Proposal.port:type_name -> calltree.v1.Port
 	23, // 23: calltree.v1.Proposal.port_repair:type_name -> calltree.v1.PortRepair
 	24, // 24: calltree.v1.Proposal.held_timers:type_name -> calltree.v1.HeldTimers
-	9,  // 25: calltree.v1.Changes.parts:type_name -> calltree.v1.Proposal
-	14, // 26: calltree.v1.Settlement.evidence:type_name -> calltree.v1.SettlementEvidence
-	5,  // 27: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
-	7,  // 28: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	18, // 29: calltree.v1.Activation.raw_ids:type_name -> calltree.v1.RawIds
-	20, // 30: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	21, // 31: calltree.v1.Signature.second:type_name -> calltree.v1.Countersignature
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	25, // 25: calltree.v1.Proposal.timer_verdict:type_name -> calltree.v1.TimerVerdict
+	9,  // 26: calltree.v1.Changes.parts:type_name -> calltree.v1.Proposal
+	14, // 27: calltree.v1.Settlement.evidence:type_name -> calltree.v1.SettlementEvidence
+	5,  // 28: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
+	7,  // 29: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
+	18, // 30: calltree.v1.Activation.raw_ids:type_name -> calltree.v1.RawIds
+	20, // 31: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
+	21, // 32: calltree.v1.Signature.second:type_name -> calltree.v1.Countersignature
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_consortium_proto_init() }
@@ -2164,6 +2183,7 @@ func file_calltree_v1_consortium_proto_init() {
 		(*Proposal_Port)(nil),
 		(*Proposal_PortRepair)(nil),
 		(*Proposal_HeldTimers)(nil),
+		(*Proposal_TimerVerdict)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -631,7 +631,9 @@ type Unlisted struct {
 	// From format 6: the ledger has opened without the peer. The period ends when it has heard the peer after all.
 	Unheard bool `protobuf:"varint,4,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// From format 6: how much of until_ms only allows for ids that were dated ahead.
-	GraceMs       int64 `protobuf:"varint,5,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`
+	GraceMs int64 `protobuf:"varint,5,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`
+	// From format 8: operators have accounted for the timers that fired on an unheard peer, so any call may set timers.
+	TimersKnown   bool `protobuf:"varint,460,opt,name=timers_known,json=timersKnown,proto3" json:"timers_known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -699,6 +701,13 @@ func (x *Unlisted) GetGraceMs() int64 {
 		return x.GraceMs
 	}
 	return 0
+}
+
+func (x *Unlisted) GetTimersKnown() bool {
+	if x != nil {
+		return x.TimersKnown
+	}
+	return false
 }
 
 type BarredKey struct {
@@ -1304,13 +1313,14 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
 	"LaterBlock\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"\x92\x01\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"\xb6\x01\n" +
 	"\bUnlisted\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\"\n" +
 	"\funreconciled\x18\x03 \x01(\bR\funreconciled\x12\x18\n" +
 	"\aunheard\x18\x04 \x01(\bR\aunheard\x12\x19\n" +
-	"\bgrace_ms\x18\x05 \x01(\x03R\agraceMs\"I\n" +
+	"\bgrace_ms\x18\x05 \x01(\x03R\agraceMs\x12\"\n" +
+	"\ftimers_known\x18\xcc\x03 \x01(\bR\vtimersKnown\"I\n" +
 	"\tBarredKey\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +

@@ -167,6 +167,78 @@ func (x *HeldTimers) GetPeers() []string {
 	return nil
 }
 
+// TimerVerdict is the operators' word on timers that may have fired in lost blocks. From format 8.
+type TimerVerdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last block whose timers are meant.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// The contract/name of timers that are in doubt, and have fired, or have not. One that ends in * is a prefix.
+	Fired   []string `protobuf:"bytes,2,rep,name=fired,proto3" json:"fired,omitempty"`
+	Unfired []string `protobuf:"bytes,3,rep,name=unfired,proto3" json:"unfired,omitempty"`
+	// A peer that has not been heard since a cut. No call will be made again whose timers have fired there.
+	UnheardPeer   string `protobuf:"bytes,4,opt,name=unheard_peer,json=unheardPeer,proto3" json:"unheard_peer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimerVerdict) Reset() {
+	*x = TimerVerdict{}
+	mi := &file_calltree_v1_timer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimerVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimerVerdict) ProtoMessage() {}
+
+func (x *TimerVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_timer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimerVerdict.ProtoReflect.Descriptor instead.
+func (*TimerVerdict) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_timer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TimerVerdict) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *TimerVerdict) GetFired() []string {
+	if x != nil {
+		return x.Fired
+	}
+	return nil
+}
+
+func (x *TimerVerdict) GetUnfired() []string {
+	if x != nil {
+		return x.Unfired
+	}
+	return nil
+}
+
+func (x *TimerVerdict) GetUnheardPeer() string {
+	if x != nil {
+		return x.UnheardPeer
+	}
+	return ""
+}
+
 var File_calltree_v1_timer_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_timer_proto_rawDesc = "" +
@@ -183,7 +255,12 @@ const file_calltree_v1_timer_proto_rawDesc = "" +
 	"HeldTimers\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\tR\bprefixes\x12\x15\n" +
-	"\x05peers\x18\xae\x03 \x03(\tR\x05peersB#Z!harbourline.example/calltree/wireb\x06proto3"
+	"\x05peers\x18\xae\x03 \x03(\tR\x05peers\"y\n" +
+	"\fTimerVerdict\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05fired\x18\x02 \x03(\tR\x05fired\x12\x18\n" +
+	"\aunfired\x18\x03 \x03(\tR\aunfired\x12!\n" +
+	"\funheard_peer\x18\x04 \x01(\tR\vunheardPeerB#Z!harbourline.example/calltree/wireb\x06proto3"
 
 var (
 	file_calltree_v1_timer_proto_rawDescOnce sync.Once
@@ -197,10 +274,11 @@ func file_calltree_v1_timer_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_timer_proto_rawDescData
 }
 
-var file_calltree_v1_timer_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_calltree_v1_timer_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_calltree_v1_timer_proto_goTypes = []any{
-	(*Firing)(nil),     // 0: calltree.v1.Firing
-	(*HeldTimers)(nil), // 1: calltree.v1.HeldTimers
+	(*Firing)(nil),       // 0: calltree.v1.Firing
+	(*HeldTimers)(nil),   // 1: calltree.v1.HeldTimers
+	(*TimerVerdict)(nil), // 2: calltree.v1.TimerVerdict
 }
 var file_calltree_v1_timer_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -221,7 +299,7 @@ func file_calltree_v1_timer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_timer_proto_rawDesc), len(file_calltree_v1_timer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

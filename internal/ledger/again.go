@@ -55,6 +55,7 @@ func (l *trees) runAgain(p *presence, fault *wire.Fault) bool {
 		Number: was.Number, Intent: was.Intent, Method: was.Method, Args: was.Args, ContractVersion: was.ContractVersion,
 		DeadlineMs: was.DeadlineMs, ExpiresMs: was.ExpiresMs, StartsByMs: was.StartsByMs, Nonce: was.Nonce, Rerun: was.Rerun,
 		Token: l.randomBytes(limits.TokenBytes), InTurn: true, OneByOne: was.InTurn, Due: true, Firing: was.Firing,
+		TimerLine: was.TimerLine,
 	}
 	l.sendAborts(p, wire.Status_STATUS_REFUSED)
 	l.leave(p, 0)

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -16,14 +18,15 @@ import (
 	"harbourline.example/calltree/internal/protocol/request"
 )
 
-// Every committed timer has exactly one entry in its contract's queue, which is in the store and is ordered by time. The entry
-// stays while the timer's tree runs, and only a cursor passes it. So however that tree ends, the timer is not lost.
+// Every committed timer has exactly one entry in one of its contract's queues (timer_line.go), which are in the store and are
+// ordered by time. The entry stays while the timer's tree runs, and only a cursor passes it. So however that tree ends, the timer
+// is not lost.
 //
 // The queues follow a clock of their own. It never passes the ledger's time, and covers new ground at a bounded multiple of
 // active time. Clocks that leap a year ahead therefore bring forward only hours of timers before someone puts them right.
 
 const (
-	// duePrefix is followed by contract/time/name.
+	// duePrefix is followed by contract/time/name, or by contract:line/time/name.
 	duePrefix = "#due/"
 	// progressPrefix is followed by contract/name. The value is a TimerProgress. It is apart from the timer, since it changes while
 	// another tree may have that locked.
@@ -48,19 +51,36 @@ type timer struct {
 	progress *ledgerpb.TimerProgress
 }
 
-func dueKey(contract string, atMs int64, name string) string {
-	return fmt.Sprintf("%s%s/%016x/%s", duePrefix, contract, atMs, name)
+func placeKey(prefix, path string, atMs int64, name string) string {
+	return fmt.Sprintf("%s%s/%016x/%s", prefix, path, atMs, name)
+}
+
+func dueKey(path string, atMs int64, name string) string {
+	return placeKey(duePrefix, path, atMs, name)
 }
 
 func parseDueKey(key string) (atMs int64, name string) {
-	parts := strings.SplitN(key[len(duePrefix):], "/", 3)
-	atMs, _ = strconv.ParseInt(parts[1], 16, 64) // dueKey has written it.
-	return atMs, parts[2]
+	parts := strings.SplitN(key, "/", 4)
+	atMs, _ = strconv.ParseInt(parts[2], 16, 64) // placeKey has written it.
+	return atMs, parts[3]
 }
 
 func (t *timer) progressKey() string { return progressPrefix + t.contract + "/" + t.name }
 
 func (t *timer) place() (atMs int64) { return cmp.Or(t.progress.GetQueuedMs(), t.QueuedMs) }
+
+// line returns the name of the line in which that place is.
+func (t *timer) line() string {
+	if t.progress != nil {
+		return t.progress.Line
+	}
+	return t.Line
+}
+
+// sameProgress is for a timer that is put off without an attempt.
+func (t *timer) sameProgress() *ledgerpb.TimerProgress {
+	return proto.CloneOf(cmp.Or(t.progress, new(ledgerpb.TimerProgress)))
+}
 
 // next returns the id and the method of the timer's next firing.
 func (t *timer) next() (id, method string) {
@@ -112,6 +132,7 @@ func (a agenda) moveClock() {
 		reached = max(all.ReachedMs, min(c.TimeMs, all.ReachedMs+limits.TimerPace*(c.ActiveMs-all.MovedMs)))
 	}
 	for _, q := range all.Queues {
+		q.Lines = slices.DeleteFunc(q.Lines, func(line *ledgerpb.TimerQueue) bool { return line.Timers == 0 })
 		q.OwedMs -= min(q.OwedMs, max(reached-all.ReachedMs, c.ActiveMs-all.MovedMs))
 	}
 	all.ReachedMs, all.MovedMs = reached, c.ActiveMs
@@ -130,6 +151,7 @@ func (a agenda) apply(key string, value hold.Value) hold.Value {
 	contract, name, _ := strings.Cut(rest, "/")
 	if before := a.find(contract, name); before != nil {
 		a.dequeue(before)
+		a.forgetLate(before)
 		a.count(contract, before.Sponsor, -before.Weight)
 	}
 	set := decodeTimer(value)
@@ -140,7 +162,10 @@ func (a agenda) apply(key string, value hold.Value) hold.Value {
 	if set.Chained {
 		set.QueuedMs = max(set.DueMs, a.nowMs()+limits.ChainGapMs)
 	}
-	a.enqueue(contract, name, set.QueuedMs)
+	t := &timer{contract: contract, name: name, SetTimer: set}
+	set.Line = a.lineFor(t)
+	a.enqueue(t)
+	a.noteRepeated(contract, set)
 	a.count(contract, set.Sponsor, set.Weight)
 	return hold.Record(encode(set))
 }
@@ -159,38 +184,57 @@ func (a agenda) count(contract, sponsor string, weight int64) {
 	}
 }
 
-func (a agenda) enqueue(contract, name string, atMs int64) {
-	c := a.l.clock
+func (a agenda) enqueue(t *timer) {
+	c, atMs := a.l.clock, t.place()
 	if c.Agenda == nil {
 		c.Agenda = &ledgerpb.Agenda{ReachedMs: c.TimeMs, MovedMs: c.ActiveMs}
 	}
-	q := a.queue(contract)
+	q := a.queue(t.contract)
 	if q == nil {
-		q = &ledgerpb.TimerQueue{Contract: strings.Clone(contract), NextMs: never, Cursor: dueKey(contract, a.nowMs(), "")}
+		q = a.newQueue(t.contract)
 		c.Agenda.Queues = append(c.Agenda.Queues, q)
 	}
+	line := findLine(q, t.line())
+	if line == nil {
+		line = a.newQueue(linePath(t.contract, t.line()))
+		q.Lines = append(q.Lines, line)
+	}
 	q.Timers++
-	q.NextMs, q.Cursor = min(q.NextMs, atMs), min(q.Cursor, dueKey(contract, atMs, "")) // The time may have been set back.
-	a.l.store.Set(dueKey(contract, atMs, name), []byte{1})
+	if line != q {
+		line.Timers++
+	}
+	// The time may have been set back.
+	line.NextMs, line.Cursor = min(line.NextMs, atMs), min(line.Cursor, dueKey(line.Contract, atMs, ""))
+	a.l.store.Set(dueKey(line.Contract, atMs, t.name), []byte{1})
+}
+
+func (a agenda) newQueue(path string) *ledgerpb.TimerQueue {
+	return &ledgerpb.TimerQueue{Contract: strings.Clone(path), NextMs: never, Cursor: dueKey(path, a.nowMs(), "")}
 }
 
 func (a agenda) dequeue(t *timer) {
-	a.l.store.Delete(dueKey(t.contract, t.place(), t.name))
+	q := a.queue(t.contract)
+	line := findLine(q, t.line())
+	a.l.store.Delete(dueKey(line.Contract, t.place(), t.name))
 	if t.progress != nil {
 		a.l.store.Delete(t.progressKey())
 	}
-	q := a.queue(t.contract)
 	q.Timers, q.Stuck = q.Timers-1, q.Stuck-stuckness(t.progress)
-	if q.Timers == 0 {
-		q.NextMs = never
+	if line != q {
+		line.Timers--
+	}
+	if line.Timers == 0 {
+		line.NextMs = never
 	}
 }
 
 // putOff gives a timer a later place.
 func (a agenda) putOff(t *timer, waitMs int64, progress *ledgerpb.TimerProgress) {
+	a.noteLate(t)
 	a.dequeue(t)
-	progress.QueuedMs = a.nowMs() + waitMs
-	a.enqueue(t.contract, t.name, progress.QueuedMs)
+	t.progress, progress.QueuedMs = progress, a.nowMs()+waitMs
+	progress.Line = a.lineFor(t)
+	a.enqueue(t)
 	a.l.store.Set(t.progressKey(), encode(progress))
 	a.queue(t.contract).Stuck += stuckness(progress)
 }
@@ -208,25 +252,31 @@ func stuckness(progress *ledgerpb.TimerProgress) int32 {
 
 // takeDue moves a queue's cursor past some of the timers that are due, and returns their names.
 func (a agenda) takeDue(q *ledgerpb.TimerQueue, most int) (names []string) {
-	q.NextMs = never
-	a.l.store.Scan(duePrefix+q.Contract+"/", q.Cursor, func(key string, _ []byte) bool {
+	names, q.Cursor, q.NextMs = a.scanDue(q, q.Cursor, most)
+	return names
+}
+
+// scanDue returns some of the timers that are due after a key, the key of the last, and the place of the next.
+func (a agenda) scanDue(q *ledgerpb.TimerQueue, after string, most int) (names []string, last string, nextMs int64) {
+	last, nextMs = after, never
+	a.l.store.Scan(duePrefix+q.Contract+"/", after, func(key string, _ []byte) bool {
 		key = strings.Clone(key)
 		atMs, name := parseDueKey(key)
 		if atMs > a.nowMs() || len(names) == most {
-			q.NextMs = atMs
+			nextMs = atMs
 			return false
 		}
-		q.Cursor, names = key, append(names, name)
+		last, names = key, append(names, name)
 		return true
 	})
-	return names
+	return names, last, nextMs
 }
 
 // rewind is for a tree that ends with no outcome, as one may after a cut. If it is a firing, its timer is looked at again.
 func (a agenda) rewind(p *presence) {
 	contract, _ := partsOf(p.Attempt.Method)
 	if q := a.queue(contract); q != nil && p.Attempt.Firing != nil {
-		q.Cursor, q.NextMs = "", 0
+		rewindLines(q)
 	}
 }
 
@@ -234,7 +284,7 @@ func (a agenda) rewind(p *presence) {
 func (a agenda) wakeAt() int64 {
 	timeMs, nextMs := a.l.clock.TimeMs, int64(never)
 	for _, q := range a.l.clock.Agenda.GetQueues() {
-		nextMs = min(nextMs, q.NextMs)
+		nextMs = min(nextMs, earliestOf(q))
 	}
 	switch {
 	case nextMs == never || a.l.closed():
@@ -259,14 +309,17 @@ type TimerView struct {
 	HeldFor []string
 	// No timer that is not running is due before NextMs, which is 0 if there is none. Their clock is LagMs behind the ledger's time.
 	NextMs, LagMs int64
+	// LateMs is the age of the oldest that is due and has not ended, or LagMs if that is more.
+	LateMs int64
 }
 
 func (a agenda) view() (v TimerView) {
 	for _, q := range a.l.clock.Agenda.GetQueues() {
 		v.Count, v.Stuck = v.Count+int(q.Timers), v.Stuck+int(q.Stuck)
-		if q.NextMs < cmp.Or(v.NextMs, never) {
-			v.NextMs = max(q.NextMs, 1)
+		if nextMs := earliestOf(q); nextMs < cmp.Or(v.NextMs, never) {
+			v.NextMs = max(nextMs, 1)
 		}
+		v.LateMs = max(v.LateMs, a.l.clock.TimeMs-min(oldestDueMs(q), a.nowMs()))
 	}
 	v.LagMs, v.Held = a.l.clock.TimeMs-a.nowMs(), a.l.charter.HeldTimers.GetPrefixes()
 	v.HeldFor = a.l.charter.HeldTimers.GetPeers()

@@ -78,8 +78,10 @@ func (l *timers) seatsFarBehind() (seats int) {
 
 // setBack also ends the trees rooted here, whose deadlines were counted from the wrong time.
 func (l *timers) setBack(now int64) {
-	c := l.clock
+	c, a := l.clock, agenda{l.state}
+	fromMs := a.nowMs()
 	l.setTime(now)
+	a.requeueAhead(fromMs)
 	c.Setbacks++
 	if l.has(rule.ReadingsClamped) {
 		c.SetBackMs = now

@@ -101,13 +101,13 @@ func (c *commitLog) add(counted uint32, t *ledgerpb.Tree, proof []byte) {
 		c.first = t.Serial
 	}
 	c.commit.Serial, c.commit.Counted, c.commit.Signers, c.commit.Id = t.Serial, counted, t.Signers, t.Id
-	c.commit.Parties = t.Firing.GetParties()
+	c.commit.Parties, c.commit.TimerMarks = t.Firing.GetParties(), t.TimerMarks
 	if c.ledger.has(rule.LostCommitsSent) {
 		c.commit.Proof = proof
 	}
 	c.pending = protowire.AppendVarint(protowire.AppendTag(c.pending, commitsField, protowire.BytesType), uint64(c.commit.SizeVT()))
 	c.pending = appendEncoded(c.pending, &c.commit)
-	c.commit.Signers, c.commit.Id, c.commit.Parties, c.commit.Proof = nil, "", nil, nil
+	c.commit.Signers, c.commit.Id, c.commit.Parties, c.commit.Proof, c.commit.TimerMarks = nil, "", nil, nil, nil
 	if len(c.pending) > limits.RecordBytes {
 		c.flush()
 	}

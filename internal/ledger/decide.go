@@ -130,21 +130,31 @@ func (l *trees) decide(p *presence, outcome *wire.Outcome) {
 	outcome.Trace, outcome.Firing = wire.WithActors(outcome.Trace, t.Actors), attempt.Firing
 	leaf := l.emitDecision(outcome)
 	if !t.DryRun {
-		priority := t.Priority
-		// It has waited for a tree that may be younger, and may need its locks. Retries that stayed ahead could starve that tree.
-		if l.has(rule.DependentsRetryLast) && l.dependsOnOthers(outcome.Fault) {
-			priority = l.nextPriority()
-		}
-		inTurn := attempt.InTurn || l.has(rule.BranchesTakeTurns) && outcome.Fault.GetCause() == string(reason.BranchesCompete)
-		l.remember(p.key, &ledgerpb.Memo{
-			Leaf: leaf, Priority: priority, ExpiresMs: attempt.ExpiresMs, InTurn: inTurn, OneByOne: attempt.OneByOne,
-		})
+		memo := &ledgerpb.Memo{Leaf: leaf, ExpiresMs: attempt.ExpiresMs}
+		l.handOn(p, outcome.Fault, memo)
+		l.remember(p.key, memo)
 	}
 	var counted uint32
 	if outcome.Status == wire.Status_STATUS_COMMITTED {
 		counted = 1
 	}
 	l.leave(p, counted)
+}
+
+// handOn notes what a retry takes from a tree that has ended with some fault.
+func (l *trees) handOn(p *presence, fault *wire.Fault, memo *ledgerpb.Memo) {
+	priority := p.Tree.Priority
+	// It has waited for a tree that may be younger, and may need its locks. Retries that stayed ahead could starve that tree.
+	depends := l.has(rule.DependentsRetryLast) && l.dependsOnOthers(fault)
+	// A call that can never meet its deadline would otherwise take the same locks ahead of everybody for as long as it was retried.
+	// Its root cannot tell whether it has had another ledger's locks or only waited for them, so there it is given two attempts.
+	hadItsTurn := l.has(rule.LateHoldersAge) && fault.GetCode() == contract.Deadline &&
+		(len(p.owner.Holds()) > 0 || len(p.peers) > 0 && p.Attempt.Number > 1)
+	if depends || hadItsTurn {
+		priority = l.nextPriority()
+	}
+	inTurn := p.Attempt.InTurn || l.has(rule.BranchesTakeTurns) && fault.GetCause() == string(reason.BranchesCompete)
+	memo.Priority, memo.InTurn, memo.OneByOne = priority, inTurn, p.Attempt.OneByOne
 }
 
 func (l *trees) sendAborts(p *presence, status wire.Status) {

@@ -25,6 +25,8 @@ func (l *governance) enact(proposal *wire.Proposal) *wire.Fault {
 		return porting{l.state}.repair(change.PortRepair, l.trees)
 	case *wire.Proposal_HeldTimers:
 		return agenda{l.state}.release(change.HeldTimers)
+	case *wire.Proposal_TimerVerdict:
+		return firings{l.strand}.judgeTimers(change.TimerVerdict)
 	case *wire.Proposal_Settlement:
 		return l.settleTree(change.Settlement)
 	case *wire.Proposal_Fence:

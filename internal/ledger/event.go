@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/json"
 	"slices"
 
 	"harbourline.example/calltree/contract"
@@ -8,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -58,13 +60,36 @@ func (h *host) EmitTo(members []string, name string, data []byte) {
 // not learn who signed besides the submitter, whose name is part of the call's id.
 func (l *state) emitEvent(t *ledgerpb.Tree, e *ledgerpb.Emitted) {
 	l.emit(eventLeaf(t, e, t.Signers, nil))
-	parties := e.Parties
-	if t.Firing != nil {
-		parties = slices.Compact(slices.Sorted(slices.Values(slices.Concat(parties, t.Firing.Parties))))
+	named := e.Parties
+	switch own := t.Firing.GetParties(); {
+	case t.Firing == nil:
+	case l.has(rule.TimersToldParties): // The members that the contract has named may not learn who the timer's parties are.
+		l.emitCopy(t, e, own)
+		named = slices.DeleteFunc(slices.Clone(named), func(member string) bool { return slices.Contains(own, member) })
+	default:
+		named = slices.Compact(slices.Sorted(slices.Values(slices.Concat(named, own))))
 	}
+	l.emitCopy(t, e, named)
+}
+
+func (l *state) emitCopy(t *ledgerpb.Tree, e *ledgerpb.Emitted, parties []string) {
 	if len(parties) > 0 {
 		l.emit(eventLeaf(t, e, t.Signers[:1], parties))
 	}
+}
+
+// emitOfTimer states that a tree has set or removed a timer. Every signer sees an event of a tree. So if some signer is no party,
+// the one that auditors see has the timer's contract as its signer, and the submitter in its data.
+func (l *state) emitOfTimer(t *ledgerpb.Tree, e *ledgerpb.Emitted) {
+	whole, signers := e, t.Signers
+	if t.Firing == nil && slices.ContainsFunc(signers, func(signer string) bool { return !slices.Contains(e.Parties, signer) }) {
+		var news request.TimerNews
+		_ = json.Unmarshal(e.Data, &news) // timerEvent has written it.
+		news.Submitter = signers[0]
+		whole, signers = &ledgerpb.Emitted{Name: e.Name, Data: news.JSON()}, []string{request.ContractSigner(l.name, news.Contract)}
+	}
+	l.emit(eventLeaf(t, whole, signers, nil))
+	l.emitCopy(t, e, slices.DeleteFunc(slices.Clone(e.Parties), func(party string) bool { return slices.Contains(signers, party) }))
 }
 
 // eventLeaf takes one allocation, since most deals have events.

@@ -57,6 +57,7 @@ type shared struct {
 	rooted      *forest
 	running     flat.Map[string, *presence]
 	bySubmitter map[string]int
+	byLine      map[string]int
 	unapplied   flat.Map[string, *committed]
 	shortfalls  shortfalls
 

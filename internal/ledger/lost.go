@@ -317,6 +317,7 @@ func (l *trees) keepAsSplit(commit *ledgerpb.Commit, used *usedID) {
 	l.remember(key, &ledgerpb.Memo{Leaf: l.emitOutcome(outcome)})
 	l.store.Set(droppedPrefix+key, encode(&wire.Applied{DroppedBy: outcome.DroppedBy}))
 	l.dropClaims(commit.Signers[0], commit.Id)
+	agenda{l.state}.noteLostMarks(key, commit.TimerMarks)
 	if l.has(rule.LostCommitsSent) {
 		l.store.Set(lostSerialPrefix+key, encode(&ledgerpb.Commit{Serial: commit.Serial}))
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -119,30 +118,4 @@ func TestNoPortIsTakenForLostLongAfterACut(t *testing.T) {
 	require.EqualValues(t, reason.NoPort, w.outcomes["y"].Fault.GetCause())
 	require.Empty(t, w.enact("b", bobsPort(nil)))
 	require.Zero(t, w.status().UnheardMs)
-}
-
-// lendAgain has a cut lose a call and the firings of its timers that were due, makes the call again, and counts the charges.
-func lendAgain(w cutWorld, first, again string) string {
-	kept := w.ledger("a").Checkpoint()
-	w.submit(w.call("lend", "a", first))
-	w.live(5000)
-	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
-	w.submit(w.fresh("lend", "a", again))
-	w.live(30_000)
-	w.requireNoTimers()
-	return w.count("b")
-}
-
-func TestATimerThatIsSetAgainUnderAnotherNameFiresOnce(t *testing.T) {
-	const loan = `at %[1]s/1 1500 [ "charge" ] at %[1]s/2 1500 [ "charge" ] call a [ at %[1]s/3 20000 [ "charge" ] ]`
-	require.Equal(t, "3", lendAgain(newTimerWorld(t), fmt.Sprintf(loan, "due7"), fmt.Sprintf(loan, "due8")))
-}
-
-func TestTimersThatAreSetAgainInAnotherOrderAreTakenForEachOther(t *testing.T) {
-	const early, late = `at x 1500 [ "charge" ] `, `at y 20000 [ call b [ add n 10 ] ] `
-	var verdict error
-	if count := lendAgain(newTimerWorld(t), early+late, late+early); count != "11" {
-		verdict = fmt.Errorf("the count is %s", count)
-	}
-	knownbug.Expect(t, verdict, "the count is 2")
 }

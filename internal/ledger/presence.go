@@ -112,6 +112,7 @@ func (l *presences) enlist(p *presence) {
 	}
 	if p.isRoot() {
 		l.countUndecided(t.Signers[0], 1)
+		l.countInLine(p, 1)
 	} else if !t.DryRun {
 		p.owner.Account = p.account
 	}
@@ -201,6 +202,8 @@ func (l *presences) leave(p *presence, counted uint32) {
 		case e.Log != "":
 			l.inTurn()
 			l.emitEvent(t, number(l.state, e))
+		case e.OnlyParties:
+			l.emitOfTimer(t, e)
 		default:
 			l.emitEvent(t, e)
 		}
@@ -223,6 +226,7 @@ func (l *presences) release(p *presence, counted uint32, to *records) {
 	}
 	if p.isRoot() {
 		l.countUndecided(p.Tree.Signers[0], -1)
+		l.countInLine(p, -1)
 		l.running.Delete(p.key)
 	}
 	if !p.touched {

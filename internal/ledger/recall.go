@@ -149,12 +149,17 @@ func (l *strand) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 // succeed prepares the memo of a retry, from that of the attempt that was refused.
 func (l *ids) succeed(key string, outcome *wire.Outcome, last, next *ledgerpb.Memo) {
 	l.dropBulk(key, last)
+	l.takeOver(outcome.Fault, last, next)
+}
+
+// takeOver gives a retry its age and its way of running.
+func (l *ids) takeOver(refusal *wire.Fault, last, next *ledgerpb.Memo) {
 	next.ExpiresMs, next.InTurn, next.OneByOne = last.ExpiresMs, last.InTurn, last.OneByOne
 	// Calls that were refused in a crowd lose their age. They would otherwise overtake a waiting writer for as long as that backlog
 	// drains, and new readers wait for both.
-	switch code, crowds := outcome.Fault.GetCode(), l.has(rule.CrowdsRetryLast); {
+	switch code, crowds := refusal.GetCode(), l.has(rule.CrowdsRetryLast); {
 	case code == contract.Unavailable, crowds && code == contract.Overloaded:
-	case crowds && outcome.Fault.GetCause() == string(reason.Guessed):
+	case crowds && refusal.GetCause() == string(reason.Guessed):
 		next.Priority = l.clock.TimeMs*1000 - 1 // A tree that is older than its start makes no guess.
 	default:
 		next.Priority = last.Priority

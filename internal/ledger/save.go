@@ -140,7 +140,7 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 			config: config, name: config.Ledger.Validators.Ledger,
 			version: saved.Version, chain: saved.Chain, clock: saved.Clock, charter: saved.Charter, retention: saved.Retention,
 			programs: map[programKey]contract.Program{}, streams: map[string]*peer{}, rooted: newForest(nil),
-			bySubmitter: map[string]int{}, shortfalls: newShortfalls(),
+			bySubmitter: map[string]int{}, byLine: map[string]int{}, shortfalls: newShortfalls(),
 		},
 		store: &digestingStore{Store: config.Store},
 		meter: meter{byName: map[hold.Payer]*lane{}, served: map[string]*int64{}},

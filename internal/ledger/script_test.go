@@ -146,7 +146,7 @@ func (r *scriptRun) step(verb string) {
 		r.forwarded = true
 	case "append":
 		r.Host.(contract.Appender).Append(r.word(), []byte(strconv.Quote(r.word())))
-	case "at", "attempt", "either", "many", "breed", "cancel", "due", `"charge"`:
+	case "at", "for", "tell", "attempt", "either", "many", "breed", "cancel", "due", `"charge"`:
 		r.timerStep(verb)
 	case "ask":
 		r.see("%s", r.Host.(contract.Asker).Ask([]byte(r.word())))

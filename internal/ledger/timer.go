@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"slices"
 	"strings"
 	"time"
@@ -45,13 +44,8 @@ func weightOf(set *ledgerpb.SetTimer) int64 { return 1 + int64(set.SizeVT()/limi
 const onRejectSuffix = "-rejected"
 
 func timerEvent(event, contract, name string, set *ledgerpb.SetTimer) *ledgerpb.Emitted {
-	data, _ := json.Marshal(struct { // Strings and an integer cannot fail.
-		Contract string `json:"contract"`
-		Timer    string `json:"timer"`
-		ID       string `json:"id"`
-		DueMs    int64  `json:"due_ms"`
-	}{contract, name, set.Id, set.DueMs})
-	return &ledgerpb.Emitted{Name: event, Data: data}
+	news := request.TimerNews{Contract: contract, Timer: name, ID: set.Id, DueMs: set.DueMs}
+	return &ledgerpb.Emitted{Name: event, Data: news.JSON()}
 }
 
 // Schedule implements contract.Scheduler.
@@ -79,9 +73,15 @@ func (h *host) Schedule(name string, atMs int64, method string, args []byte, onR
 		Parties: slices.Compact(slices.Sorted(slices.Values(parties))), Chained: t.Firing != nil, Sponsor: t.Signers[0],
 	}
 	on.weigh(set, before)
+	set.Marks = on.marksFor(name, set)
+	set.Repeats = agenda{h.ledger.state}.mayRepeat(t, h.segment.contract, set)
 	value := hold.Record(encode(set))
 	h.obey(h.table().Write(h.owner(), h.at, key, value), name)
-	h.end('t', name, nil, len(value)+on.announce(request.ScheduledEvent, name, set))
+	kept := len(value)
+	if before != nil && h.ledger.has(rule.TimersToldParties) {
+		kept += on.announce(request.UnscheduledEvent, name, before)
+	}
+	h.end('t', name, nil, kept+on.announce(request.ScheduledEvent, name, set))
 }
 
 // Unschedule implements contract.Scheduler.
@@ -188,7 +188,8 @@ func (h timerHost) lock(name string) (key string, set *ledgerpb.SetTimer) {
 	h.obey(verdict, key)
 	h.ledger.meter.spent += timerSteps + len(value)/bytesPerStep
 	set = decodeTimer(value)
-	if set != nil && h.ledger.firedInLostBlocks(h.segment.contract, set) {
+	if set != nil && h.ledger.firedInLostBlocks(h.segment.contract, set) &&
+		!(agenda{h.ledger.state}).mayBeAnother(h.segment.contract, set) {
 		return key, nil
 	}
 	return key, set
@@ -220,8 +221,9 @@ func (h timerHost) weigh(set, before *ledgerpb.SetTimer) {
 // announce tells a timer's parties of a change if the tree commits, and returns the memory that this keeps.
 func (h timerHost) announce(event, name string, set *ledgerpb.SetTimer) (kept int) {
 	p, e := h.segment.presence, timerEvent(event, h.segment.contract, name, set)
+	e.OnlyParties = h.ledger.has(rule.TimersToldParties)
 	for _, party := range set.Parties {
-		if !slices.Contains(p.Tree.Signers, party) {
+		if e.OnlyParties || !slices.Contains(p.Tree.Signers, party) {
 			e.Parties = append(e.Parties, strings.Clone(party))
 		}
 	}

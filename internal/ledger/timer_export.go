@@ -47,7 +47,7 @@ func (a agenda) export(yield func(key string, value []byte) bool) {
 		rejection := t.progress.GetRejection()
 		value, _ := json.Marshal(exportedTimer{ // Args is JSON.
 			t.Id, t.DueMs, t.Method, t.OnReject, t.Args, t.Parties, t.Sponsor, rejection.GetCode(), rejection.GetLedger(),
-			a.mayHaveFired(t),
+			a.isInDoubt(t),
 		})
 		return yield(key, value)
 	})

@@ -96,13 +96,15 @@ func (a agenda) isHeld(contract, name string, set *ledgerpb.SetTimer) bool {
 
 // mayHaveFired reports whether a timer may have fired in blocks that a cut has lost, and whose commits some peer has not listed.
 // Its id has no date, so it waits for the reconciliation as any such id does. No member can say that it has not fired, though. So
-// one from before the cut that was due by the end of such a period is barred for as long as a dated id would be.
+// one from before the cut that was due by the end of such a period is barred for as long as a dated id would be,
+// unless the operators clear it.
 func (a agenda) mayHaveFired(t *timer) bool {
 	state := a.l.charter.Cut
 	return slices.ContainsFunc(state.GetUnlisted(), func(period *wire.Unlisted) bool {
 		// The period is by the peer's time, and a peer runs no call from a root that is further ahead than this.
 		wasDue := t.QueuedMs <= period.UntilMs+limits.ClockLeadMs
-		return period.Unreconciled || wasDue && t.Height < decodeStored(state.Header, &wire.Header{}).Height
+		isCleared := t.ClearedAfterCuts == a.l.charter.Cuts
+		return period.Unreconciled || wasDue && !isCleared && t.Height < decodeStored(state.Header, &wire.Header{}).Height
 	})
 }
 
@@ -113,7 +115,7 @@ func (a agenda) mayHaveSet(t *ledgerpb.Tree) (peer string) {
 	for _, period := range a.l.charter.Cut.GetUnlisted() {
 		dateMs, dated := request.IDDate(t.Id)
 		mayRunAgain := t.Root == a.l.name && t.Firing == nil || t.Root != a.l.name && a.l.streams[t.Root].Cuts > 0
-		if period.Unheard && mayRunAgain && (!dated || dateMs <= period.UntilMs) {
+		if period.Unheard && !period.TimersKnown && mayRunAgain && (!dated || dateMs <= period.UntilMs) {
 			return period.Peer
 		}
 	}
@@ -130,7 +132,7 @@ func (a agenda) release(kept *wire.HeldTimers) *wire.Fault {
 		a.l.charter.HeldTimers = &wire.HeldTimers{Height: kept.Height, Prefixes: kept.Prefixes}
 	}
 	for _, q := range a.l.clock.Agenda.GetQueues() {
-		q.Cursor, q.NextMs = "", 0
+		rewindLines(q)
 	}
 	return nil
 }

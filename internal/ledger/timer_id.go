@@ -17,11 +17,38 @@ import (
 // A timer must get the same id if a cut loses the tree that sets it, and that runs again, since only the id shows that it has
 // fired. Its name, time and arguments may all come from a counter or the clock, and differ in that run. So the id says only which
 // call has set it, for which method, and how many timers that call had set for the method before.
+// timer_doubt.go deals with a call that sets them in another order.
 
 var timerIDs = regexp.MustCompile("^" + request.TimerIDPrefix + "[0-9a-f]{40}$")
 
-// timerPlaceDigits end an id, and are that count.
-const timerPlaceDigits = 8
+const (
+	// timerFamilyDigits begin an id. They come from the member's call, and are handed on along a chain of timers.
+	timerFamilyDigits = 12
+	// timerPlaceDigits end an id, and are that count. What comes before them is its stem.
+	timerPlaceDigits = 8
+)
+
+func familyOf(id string) string { return id[:len(request.TimerIDPrefix)+timerFamilyDigits] }
+
+func stemOf(id string) string { return id[:len(id)-timerPlaceDigits] }
+
+func timerPlace(id string) uint64 {
+	place, _ := strconv.ParseUint(id[len(id)-timerPlaceDigits:], 16, 64) // This ledger has written it.
+	return place
+}
+
+func idAt(stem string, place uint64) string {
+	return fmt.Sprintf("%s%0*x", stem, timerPlaceDigits, place)
+}
+
+func stemFrom(digest identity.Digest) string {
+	return request.TimerIDPrefix + hex.EncodeToString(digest[:20-timerPlaceDigits/2])
+}
+
+// idInPlaceOf returns an id that no call has given to a timer.
+func idInPlaceOf(id string) string {
+	return idAt(stemFrom(identity.Hash("calltree cleared timer", []byte(id))), 0)
+}
 
 // idFor returns the id of a timer that the segment is setting.
 func (h timerHost) idFor(key, method string) string {
@@ -35,8 +62,11 @@ func (h timerHost) idFor(key, method string) string {
 		return byName
 	}
 	digest = identity.Hash("calltree timer's place", root, submitter, call, []byte(l.name), []byte(s.contract), []byte(method))
-	stem := request.TimerIDPrefix + hex.EncodeToString(digest[:20-timerPlaceDigits/2])
-	return fmt.Sprintf("%s%0*x", stem, timerPlaceDigits, nextPlace(s.presence.events, stem))
+	stem := stemFrom(digest)
+	if t.Firing != nil && t.Root == l.name {
+		stem = familyOf(t.Id) + stem[len(familyOf(t.Id)):]
+	}
+	return idAt(stem, nextPlace(s.presence.events, stem))
 }
 
 // nextPlace reads the count from the events of a tree, which has one for every timer that it has set.
@@ -47,8 +77,7 @@ func nextPlace(events []*ledgerpb.Emitted, stem string) uint64 {
 			continue
 		}
 		if _, rest, found := bytes.Cut(e.Data, field); found {
-			last, _ := strconv.ParseUint(string(rest[:timerPlaceDigits]), 16, 64) // This ledger has written it.
-			return last + 1
+			return timerPlace(string(rest[:timerPlaceDigits])) + 1
 		}
 	}
 	return 0

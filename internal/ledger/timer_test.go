@@ -30,6 +30,11 @@ func (r *scriptRun) timerStep(verb string) {
 		host.Schedule(r.word(), testbed.StartMs+r.number(), "run", r.bracketed(), "", nil)
 	case "attempt": // attempt NAME MS [ either [ steps ] [ on_reject ] ]
 		host.Schedule(r.word(), testbed.StartMs+r.number(), "run", r.bracketed(), "run", nil)
+	case "for": // for PARTY NAME MS [ steps ]
+		parties := []string{r.word()}
+		host.Schedule(r.word(), testbed.StartMs+r.number(), "run", r.bracketed(), "", parties)
+	case "tell": // tell MEMBER EVENT
+		r.Host.(contract.Announcer).EmitTo([]string{r.word()}, r.word(), []byte("1"))
 	case "either":
 		steps, otherwise := r.bracketed(), r.bracketed()
 		if firing.Rejection != "" {
@@ -86,7 +91,7 @@ func (w *world) requireNoTimers() {
 	for _, l := range w.ledgers {
 		require.Zero(w.t, l.View().Timers.Count)
 		for key := range l.Store {
-			require.NotRegexp(w.t, "^#(timer|due|tried|sponsor)/", key)
+			require.NotRegexp(w.t, "^#(timer|due|tried|sponsor|late)/", key)
 		}
 	}
 }

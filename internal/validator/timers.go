@@ -16,6 +16,9 @@ func timerWarnings(timers ledger.TimerView) (warnings []string) {
 	if timers.LagMs >= notableTimerLag.Milliseconds() {
 		warnings = append(warnings, fmt.Sprintf("%sthey are %d minutes behind, after an outage or a leap of the clocks",
 			reason.LateTimers, timers.LagMs/time.Minute.Milliseconds()))
+	} else if timers.LateMs >= notableTimerLag.Milliseconds() {
+		warnings = append(warnings, fmt.Sprintf("%sone has been due for over %d min, since many are due or it is refused; see `timers`",
+			reason.LateTimers, timers.LateMs/time.Minute.Milliseconds()))
 	}
 	if timers.Stuck > 0 {
 		warnings = append(warnings, fmt.Sprintf("%s%d keep being refused, or may have fired in lost blocks; `timers` says why",
@@ -36,5 +39,6 @@ func (s scrape) putTimers(timers ledger.TimerView) {
 	s.put("timers", "Contracts' timers that have not ended.", float64(timers.Count))
 	s.put("timers_stuck", "Those that have been refused for half a minute, or may have fired in lost blocks.", float64(timers.Stuck))
 	s.put("timers_held_prefixes", "The prefixes under which timers are held after a cut.", float64(len(timers.Held)))
-	s.put("timers_lag_seconds", "How far the timers' clock is behind the ledger's time.", float64(timers.LagMs)/1000)
+	s.put("timers_lag_seconds", "The age of the oldest timer that is due, or how far the timers' clock is behind.",
+		float64(timers.LateMs)/1000)
 }

@@ -8,7 +8,7 @@ of the first id guarded nothing.
 **Fix.** From format 8 the id comes from the call, the method, and the timer's place among those that the call sets for that method. If the id by name is
 known to have fired, in lost blocks of an earlier format, the timer takes that one.
 
-**Cost.** A call that sets several timers for one method, and sets them in another order when it runs again, now has them taken for each other. Ids by
-name got that right if the names were stable. An id with both would differ between the runs, and peers, ports and witnesses all compare ids whole.
+**Cost.** A call that set several timers for one method, and set them in another order when it ran again, then had them
+[taken for each other](reordered-timers-fire-twice.md).
 
-**Tests.** `TestATimerThatIsSetAgainUnderAnotherNameFiresOnce`. `TestTimersThatAreSetAgainInAnotherOrderAreTakenForEachOther` shows what is left.
+**Test.** `TestTimersThatHaveAllFiredEndHoweverTheyAreSetAgain`.

@@ -248,7 +248,7 @@ func (r *reader) post(deal int, change *wire.BalanceChange) {
 // join gives a deal its outcome or one of its events. An event such as a split comes with no commit, and stands alone.
 func (r *reader) join(leaf *wire.Leaf) {
 	if event := leaf.GetEvent(); event != nil && !request.IsJournal(event) {
-		place, found := r.byName[dealName{event.Root, submitterOf(event.Signers), event.Id}]
+		place, found := r.byName[dealName{event.Root, cmp.Or(request.HiddenSubmitter(event), submitterOf(event.Signers)), event.Id}]
 		if !found {
 			place = r.begin(&wire.DealPart{Root: event.Root, Id: event.Id, Signers: event.Signers}, 0, 0)
 		}

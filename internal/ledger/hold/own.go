@@ -8,11 +8,15 @@ func (t *Table) own(key string, value Value) Value {
 	return t.Own(key, value)
 }
 
-// Erase deletes one of the ledger's own keys at once. No tree that can still commit may hold it.
-func (t *Table) Erase(key string) {
-	t.own(key, nil)
-	t.store.Delete(key)
+// Replace changes or deletes one of the ledger's own keys at once. No tree that can still commit may hold it.
+func (t *Table) Replace(key string, value Value) {
+	value = t.own(key, value)
+	if value == nil {
+		t.store.Delete(key)
+	} else {
+		t.store.Set(key, value)
+	}
 	if e := t.keys.Get(key); e != nil {
-		e.committed = nil
+		e.committed = value
 	}
 }

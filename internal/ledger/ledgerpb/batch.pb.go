@@ -263,7 +263,9 @@ type Tree struct {
 	// From format 7 on: a timer of the root's started the tree. It has only the parties.
 	Firing *wire.Firing `protobuf:"bytes,60,opt,name=firing,proto3" json:"firing,omitempty"`
 	// The delegates that signed. For their members, `keys` has the keys that granted them. From format 7.
-	Actors        []*wire.Actor `protobuf:"bytes,50,rep,name=actors,proto3" json:"actors,omitempty"`
+	Actors []*wire.Actor `protobuf:"bytes,50,rep,name=actors,proto3" json:"actors,omitempty"`
+	// From format 8, of a firing: the marks of its timer.
+	TimerMarks    []byte `protobuf:"bytes,460,opt,name=timer_marks,json=timerMarks,proto3" json:"timer_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +401,13 @@ func (x *Tree) GetFiring() *wire.Firing {
 func (x *Tree) GetActors() []*wire.Actor {
 	if x != nil {
 		return x.Actors
+	}
+	return nil
+}
+
+func (x *Tree) GetTimerMarks() []byte {
+	if x != nil {
+		return x.TimerMarks
 	}
 	return nil
 }
@@ -1195,7 +1204,7 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\bwithheld\x18\x16 \x01(\bR\bwithheld\x12.\n" +
 	"\x05loans\x18( \x03(\v2\x18.calltree.ledger.v1.LoanR\x05loans\x12\x1c\n" +
 	"\tlevelling\x18\x1e \x03(\fR\tlevelling\x12\x18\n" +
-	"\asummary\x18\x1f \x01(\fR\asummary\"\xb3\x03\n" +
+	"\asummary\x18\x1f \x01(\fR\asummary\"\xd5\x03\n" +
 	"\x04Tree\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x0e\n" +
@@ -1216,7 +1225,9 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"latecomers\x12\x1a\n" +
 	"\bexpelled\x18\r \x03(\tR\bexpelled\x12+\n" +
 	"\x06firing\x18< \x01(\v2\x13.calltree.v1.FiringR\x06firing\x12*\n" +
-	"\x06actors\x182 \x03(\v2\x12.calltree.v1.ActorR\x06actors\"\xe2\x04\n" +
+	"\x06actors\x182 \x03(\v2\x12.calltree.v1.ActorR\x06actors\x12 \n" +
+	"\vtimer_marks\x18\xcc\x03 \x01(\fR\n" +
+	"timerMarks\"\xe2\x04\n" +
 	"\x04Call\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +

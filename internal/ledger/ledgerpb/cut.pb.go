@@ -43,7 +43,9 @@ type Commit struct {
 	// From format 7, in a testimony: the root's own certificate of the commit.
 	Certified *Certified `protobuf:"bytes,121,opt,name=certified,proto3" json:"certified,omitempty"`
 	// From format 7, of a firing: the parties of its timer.
-	Parties       []string `protobuf:"bytes,16,rep,name=parties,proto3" json:"parties,omitempty"`
+	Parties []string `protobuf:"bytes,16,rep,name=parties,proto3" json:"parties,omitempty"`
+	// From format 8: the marks of that timer.
+	TimerMarks    []byte `protobuf:"bytes,460,opt,name=timer_marks,json=timerMarks,proto3" json:"timer_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *Commit) GetCertified() *Certified {
 func (x *Commit) GetParties() []string {
 	if x != nil {
 		return x.Parties
+	}
+	return nil
+}
+
+func (x *Commit) GetTimerMarks() []byte {
+	if x != nil {
+		return x.TimerMarks
 	}
 	return nil
 }
@@ -1645,7 +1654,7 @@ var File_calltree_ledger_v1_cut_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\x1a\x1ccalltree/v1/consortium.proto\"\x9f\x02\n" +
+	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\x1a\x1ccalltree/v1/consortium.proto\"\xc1\x02\n" +
 	"\x06Commit\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x18\n" +
 	"\acounted\x18\x02 \x01(\rR\acounted\x12\x18\n" +
@@ -1656,7 +1665,9 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06unsure\x18x \x01(\bR\x06unsure\x12;\n" +
 	"\tcertified\x18y \x01(\v2\x1d.calltree.ledger.v1.CertifiedR\tcertified\x12\x18\n" +
-	"\aparties\x18\x10 \x03(\tR\aparties\"\\\n" +
+	"\aparties\x18\x10 \x03(\tR\aparties\x12 \n" +
+	"\vtimer_marks\x18\xcc\x03 \x01(\fR\n" +
+	"timerMarks\"\\\n" +
 	"\tCertified\x12\x18\n" +
 	"\avoucher\x18\x01 \x01(\fR\avoucher\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\fR\areceipt\x12\x1b\n" +

@@ -50,6 +50,15 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TimerMarks) > 0 {
+		i -= len(m.TimerMarks)
+		copy(dAtA[i:], m.TimerMarks)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TimerMarks)))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Certified != nil {
 		size, err := m.Certified.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1630,6 +1639,10 @@ func (m *Commit) SizeVT() (n int) {
 		l = m.Certified.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.TimerMarks)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2495,6 +2508,40 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Certified.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 460:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimerMarks", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimerMarks = append(m.TimerMarks[:0], dAtA[iNdEx:postIndex]...)
+			if m.TimerMarks == nil {
+				m.TimerMarks = []byte{}
 			}
 			iNdEx = postIndex
 		default:

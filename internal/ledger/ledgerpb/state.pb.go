@@ -1809,7 +1809,9 @@ type Attempt struct {
 	// The whole of what the tree has in part.
 	Firing *wire.Firing `protobuf:"bytes,60,opt,name=firing,proto3" json:"firing,omitempty"`
 	// The orders that votes have named, as they go into the trace.
-	Orders        []*wire.PlannedHold `protobuf:"bytes,70,rep,name=orders,proto3" json:"orders,omitempty"`
+	Orders []*wire.PlannedHold `protobuf:"bytes,70,rep,name=orders,proto3" json:"orders,omitempty"`
+	// From format 8 on: the line from which a firing was started.
+	TimerLine     string `protobuf:"bytes,460,opt,name=timer_line,json=timerLine,proto3" json:"timer_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2003,6 +2005,13 @@ func (x *Attempt) GetOrders() []*wire.PlannedHold {
 		return x.Orders
 	}
 	return nil
+}
+
+func (x *Attempt) GetTimerLine() string {
+	if x != nil {
+		return x.TimerLine
+	}
+	return ""
 }
 
 // Segment is a method that has not sent its result.
@@ -2420,7 +2429,9 @@ type Emitted struct {
 	// The members that are shown it although they did not sign.
 	Parties []string `protobuf:"bytes,5,rep,name=parties,proto3" json:"parties,omitempty"`
 	// From format 7 on: the data is no event, but an entry for the log whose head has this key.
-	Log           string `protobuf:"bytes,16,opt,name=log,proto3" json:"log,omitempty"`
+	Log string `protobuf:"bytes,16,opt,name=log,proto3" json:"log,omitempty"`
+	// From format 8 on: it tells of a timer, and only these parties may see it, whether or not they have signed.
+	OnlyParties   bool `protobuf:"varint,460,opt,name=only_parties,json=onlyParties,proto3" json:"only_parties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2495,6 +2506,13 @@ func (x *Emitted) GetLog() string {
 		return x.Log
 	}
 	return ""
+}
+
+func (x *Emitted) GetOnlyParties() bool {
+	if x != nil {
+		return x.OnlyParties
+	}
+	return false
 }
 
 type Hold struct {
@@ -3744,7 +3762,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"told_guess\x188 \x01(\bR\ttoldGuess\x12+\n" +
 	"\x04asks\x18I \x03(\v2\x17.calltree.ledger.v1.AskR\x04asks\x12\x18\n" +
-	"\aunasked\x18J \x01(\tR\aunasked\"\xb1\x05\n" +
+	"\aunasked\x18J \x01(\tR\aunasked\"\xd1\x05\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -3773,7 +3791,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\alent_to\x18) \x01(\rR\x06lentTo\x124\n" +
 	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudged\x12+\n" +
 	"\x06firing\x18< \x01(\v2\x13.calltree.v1.FiringR\x06firing\x120\n" +
-	"\x06orders\x18F \x03(\v2\x18.calltree.v1.PlannedHoldR\x06ordersJ\x04\b\x06\x10\a\"\x81\a\n" +
+	"\x06orders\x18F \x03(\v2\x18.calltree.v1.PlannedHoldR\x06orders\x12\x1e\n" +
+	"\n" +
+	"timer_line\x18\xcc\x03 \x01(\tR\ttimerLineJ\x04\b\x06\x10\a\"\x81\a\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -3823,14 +3843,15 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x0estuck_revivals\x18\r \x01(\x06R\rstuckRevivals\x12#\n" +
 	"\rstuck_checked\x18\x0e \x01(\bR\fstuckChecked\x12\x1d\n" +
 	"\n" +
-	"wants_turn\x18\x14 \x01(\bR\twantsTurnJ\x04\b\x02\x10\x03\"\x8f\x01\n" +
+	"wants_turn\x18\x14 \x01(\bR\twantsTurnJ\x04\b\x02\x10\x03\"\xb3\x01\n" +
 	"\aEmitted\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
 	"\x05votes\x18\x04 \x01(\rR\x05votes\x12\x18\n" +
 	"\aparties\x18\x05 \x03(\tR\aparties\x12\x10\n" +
-	"\x03log\x18\x10 \x01(\tR\x03log\"\xeb\x04\n" +
+	"\x03log\x18\x10 \x01(\tR\x03log\x12\"\n" +
+	"\fonly_parties\x18\xcc\x03 \x01(\bR\vonlyParties\"\xeb\x04\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x14\n" +

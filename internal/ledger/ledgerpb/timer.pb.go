@@ -96,11 +96,12 @@ func (x *Agenda) GetQueues() []*TimerQueue {
 	return nil
 }
 
-// TimerQueue describes one contract's queue, which is in the store.
+// TimerQueue describes one contract's queue, which is in the store, or one of that contract's lines.
 type TimerQueue struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Contract string                 `protobuf:"bytes,1,opt,name=contract,proto3" json:"contract,omitempty"`
-	Timers   uint32                 `protobuf:"varint,2,opt,name=timers,proto3" json:"timers,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A line has contract:line here.
+	Contract string `protobuf:"bytes,1,opt,name=contract,proto3" json:"contract,omitempty"`
+	Timers   uint32 `protobuf:"varint,2,opt,name=timers,proto3" json:"timers,omitempty"`
 	// Every entry up to this key has a tree that is running. No later one is due before next_ms.
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	NextMs int64  `protobuf:"varint,4,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
@@ -111,7 +112,14 @@ type TimerQueue struct {
 	// What its timers count for against the limit.
 	Weight int64 `protobuf:"varint,7,opt,name=weight,proto3" json:"weight,omitempty"`
 	// How many of them have long been refused, or are held after a cut.
-	Stuck         int32 `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Stuck int32 `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// From format 8: the contract's lines, in the order of their next turns. Its own queue keeps only entries of format 7.
+	Lines []*TimerQueue `protobuf:"bytes,9,rep,name=lines,proto3" json:"lines,omitempty"`
+	// In a line that is behind: a second cursor, for the timers that have just fallen due, and the time of its last turn.
+	FreshCursor string `protobuf:"bytes,10,opt,name=fresh_cursor,json=freshCursor,proto3" json:"fresh_cursor,omitempty"`
+	FreshMs     int64  `protobuf:"varint,11,opt,name=fresh_ms,json=freshMs,proto3" json:"fresh_ms,omitempty"`
+	// The key of the contract's oldest timer that has been put off.
+	OldestLate    string `protobuf:"bytes,12,opt,name=oldest_late,json=oldestLate,proto3" json:"oldest_late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +210,34 @@ func (x *TimerQueue) GetStuck() int32 {
 	return 0
 }
 
+func (x *TimerQueue) GetLines() []*TimerQueue {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+func (x *TimerQueue) GetFreshCursor() string {
+	if x != nil {
+		return x.FreshCursor
+	}
+	return ""
+}
+
+func (x *TimerQueue) GetFreshMs() int64 {
+	if x != nil {
+		return x.FreshMs
+	}
+	return 0
+}
+
+func (x *TimerQueue) GetOldestLate() string {
+	if x != nil {
+		return x.OldestLate
+	}
+	return ""
+}
+
 // SetTimer is what a contract has scheduled. It changes only under its lock.
 type SetTimer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -217,8 +253,16 @@ type SetTimer struct {
 	Height   uint64 `protobuf:"varint,8,opt,name=height,proto3" json:"height,omitempty"`
 	QueuedMs int64  `protobuf:"varint,9,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
 	// The submitter against whose limit it counts, and for how much. A firing hands on its own timer's.
-	Sponsor       string `protobuf:"bytes,10,opt,name=sponsor,proto3" json:"sponsor,omitempty"`
-	Weight        int64  `protobuf:"varint,11,opt,name=weight,proto3" json:"weight,omitempty"`
+	Sponsor string `protobuf:"bytes,10,opt,name=sponsor,proto3" json:"sponsor,omitempty"`
+	Weight  int64  `protobuf:"varint,11,opt,name=weight,proto3" json:"weight,omitempty"`
+	// From format 8: the line of its first place.
+	Line string `protobuf:"bytes,12,opt,name=line,proto3" json:"line,omitempty"`
+	// From format 8: its call may have run before, in blocks that are lost.
+	Repeats bool `protobuf:"varint,13,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	// From format 8: operators have said that it had not fired, when the ledger had had so many cuts.
+	ClearedAfterCuts uint32 `protobuf:"varint,14,opt,name=cleared_after_cuts,json=clearedAfterCuts,proto3" json:"cleared_after_cuts,omitempty"`
+	// From format 8: digests of its terms, and of those of the first timer in its chain.
+	Marks         []byte `protobuf:"bytes,16,opt,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +374,34 @@ func (x *SetTimer) GetWeight() int64 {
 	return 0
 }
 
+func (x *SetTimer) GetLine() string {
+	if x != nil {
+		return x.Line
+	}
+	return ""
+}
+
+func (x *SetTimer) GetRepeats() bool {
+	if x != nil {
+		return x.Repeats
+	}
+	return false
+}
+
+func (x *SetTimer) GetClearedAfterCuts() uint32 {
+	if x != nil {
+		return x.ClearedAfterCuts
+	}
+	return 0
+}
+
+func (x *SetTimer) GetMarks() []byte {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // TimerProgress is kept for a timer whose firing has been refused or rejected.
 type TimerProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -339,7 +411,13 @@ type TimerProgress struct {
 	Attempts uint32      `protobuf:"varint,2,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	Refusal  *wire.Fault `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Its method has been rejected, and the rest is about on_reject.
-	Rejection     *wire.Fault `protobuf:"bytes,4,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	Rejection *wire.Fault `protobuf:"bytes,4,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// From format 8: the line of its place.
+	Line string `protobuf:"bytes,5,opt,name=line,proto3" json:"line,omitempty"`
+	// From format 8: what the next attempt takes from the last, since the id's memo may expire before then.
+	Priority      int64 `protobuf:"varint,6,opt,name=priority,proto3" json:"priority,omitempty"`
+	InTurn        bool  `protobuf:"varint,7,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
+	OneByOne      bool  `protobuf:"varint,8,opt,name=one_by_one,json=oneByOne,proto3" json:"one_by_one,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +480,34 @@ func (x *TimerProgress) GetRejection() *wire.Fault {
 	return nil
 }
 
+func (x *TimerProgress) GetLine() string {
+	if x != nil {
+		return x.Line
+	}
+	return ""
+}
+
+func (x *TimerProgress) GetPriority() int64 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *TimerProgress) GetInTurn() bool {
+	if x != nil {
+		return x.InTurn
+	}
+	return false
+}
+
+func (x *TimerProgress) GetOneByOne() bool {
+	if x != nil {
+		return x.OneByOne
+	}
+	return false
+}
+
 var File_calltree_ledger_v1_timer_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_timer_proto_rawDesc = "" +
@@ -412,7 +518,7 @@ const file_calltree_ledger_v1_timer_proto_rawDesc = "" +
 	"reached_ms\x18\x01 \x01(\x03R\treachedMs\x12\x19\n" +
 	"\bmoved_ms\x18\x02 \x01(\x03R\amovedMs\x12\x17\n" +
 	"\aused_us\x18\x03 \x01(\x03R\x06usedUs\x126\n" +
-	"\x06queues\x18\x04 \x03(\v2\x1e.calltree.ledger.v1.TimerQueueR\x06queues\"\xd5\x01\n" +
+	"\x06queues\x18\x04 \x03(\v2\x1e.calltree.ledger.v1.TimerQueueR\x06queues\"\xea\x02\n" +
 	"\n" +
 	"TimerQueue\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x16\n" +
@@ -422,7 +528,13 @@ const file_calltree_ledger_v1_timer_proto_rawDesc = "" +
 	"\tpaused_ms\x18\x05 \x01(\x03R\bpausedMs\x12\x17\n" +
 	"\aowed_ms\x18\x06 \x01(\x03R\x06owedMs\x12\x16\n" +
 	"\x06weight\x18\a \x01(\x03R\x06weight\x12\x14\n" +
-	"\x05stuck\x18\b \x01(\x05R\x05stuck\"\x95\x02\n" +
+	"\x05stuck\x18\b \x01(\x05R\x05stuck\x124\n" +
+	"\x05lines\x18\t \x03(\v2\x1e.calltree.ledger.v1.TimerQueueR\x05lines\x12!\n" +
+	"\ffresh_cursor\x18\n" +
+	" \x01(\tR\vfreshCursor\x12\x19\n" +
+	"\bfresh_ms\x18\v \x01(\x03R\afreshMs\x12\x1f\n" +
+	"\voldest_late\x18\f \x01(\tR\n" +
+	"oldestLate\"\x87\x03\n" +
 	"\bSetTimer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
 	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\x12\x16\n" +
@@ -435,12 +547,21 @@ const file_calltree_ledger_v1_timer_proto_rawDesc = "" +
 	"\tqueued_ms\x18\t \x01(\x03R\bqueuedMs\x12\x18\n" +
 	"\asponsor\x18\n" +
 	" \x01(\tR\asponsor\x12\x16\n" +
-	"\x06weight\x18\v \x01(\x03R\x06weight\"\xa8\x01\n" +
+	"\x06weight\x18\v \x01(\x03R\x06weight\x12\x12\n" +
+	"\x04line\x18\f \x01(\tR\x04line\x12\x18\n" +
+	"\arepeats\x18\r \x01(\bR\arepeats\x12,\n" +
+	"\x12cleared_after_cuts\x18\x0e \x01(\rR\x10clearedAfterCuts\x12\x14\n" +
+	"\x05marks\x18\x10 \x01(\fR\x05marks\"\x8f\x02\n" +
 	"\rTimerProgress\x12\x1b\n" +
 	"\tqueued_ms\x18\x01 \x01(\x03R\bqueuedMs\x12\x1a\n" +
 	"\battempts\x18\x02 \x01(\rR\battempts\x12,\n" +
 	"\arefusal\x18\x03 \x01(\v2\x12.calltree.v1.FaultR\arefusal\x120\n" +
-	"\trejection\x18\x04 \x01(\v2\x12.calltree.v1.FaultR\trejectionB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\trejection\x18\x04 \x01(\v2\x12.calltree.v1.FaultR\trejection\x12\x12\n" +
+	"\x04line\x18\x05 \x01(\tR\x04line\x12\x1a\n" +
+	"\bpriority\x18\x06 \x01(\x03R\bpriority\x12\x17\n" +
+	"\ain_turn\x18\a \x01(\bR\x06inTurn\x12\x1c\n" +
+	"\n" +
+	"one_by_one\x18\b \x01(\bR\boneByOneB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_timer_proto_rawDescOnce sync.Once
@@ -464,13 +585,14 @@ var file_calltree_ledger_v1_timer_proto_goTypes = []any{
 }
 var file_calltree_ledger_v1_timer_proto_depIdxs = []int32{
 	1, // 0: calltree.ledger.v1.Agenda.queues:type_name -> calltree.ledger.v1.TimerQueue
-	4, // 1: calltree.ledger.v1.TimerProgress.refusal:type_name -> calltree.v1.Fault
-	4, // 2: calltree.ledger.v1.TimerProgress.rejection:type_name -> calltree.v1.Fault
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1, // 1: calltree.ledger.v1.TimerQueue.lines:type_name -> calltree.ledger.v1.TimerQueue
+	4, // 2: calltree.ledger.v1.TimerProgress.refusal:type_name -> calltree.v1.Fault
+	4, // 3: calltree.ledger.v1.TimerProgress.rejection:type_name -> calltree.v1.Fault
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_timer_proto_init() }

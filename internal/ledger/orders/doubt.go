@@ -55,6 +55,20 @@ func (b *Book) Suspects(deal Deal) bool {
 	return slices.ContainsFunc(b.earlier[deal], isUnsettled) || b.isNamed(deal)
 }
 
+// AllSuspects yields the deals of which that is true, in no order.
+func (b *Book) AllSuspects(yield func(Deal) bool) {
+	for deal, entries := range b.earlier {
+		if slices.ContainsFunc(entries, isUnsettled) && !yield(deal) {
+			return
+		}
+	}
+	for _, named := range b.Suspected {
+		if !yield(Deal{named.Root, named.Signers[0], named.Call}) {
+			return
+		}
+	}
+}
+
 func (b *Book) isNamed(deal Deal) bool {
 	return slices.ContainsFunc(b.Suspected, func(named *wire.NamedOrder) bool {
 		return deal == Deal{named.Root, named.Signers[0], named.Call}

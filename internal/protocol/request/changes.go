@@ -73,6 +73,8 @@ func Subject(part *wire.Proposal) string {
 		return PortSubject(change.PortRepair.GetPort())
 	case *wire.Proposal_HeldTimers:
 		return "the hold on timers"
+	case *wire.Proposal_TimerVerdict:
+		return "the timers in doubt"
 	case *wire.Proposal_Upgrade:
 		return FormatSubject
 	case *wire.Proposal_Reopening:

@@ -1,6 +1,7 @@
 package request
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,6 +22,32 @@ const (
 	ScheduledEvent   = "scheduled"
 	UnscheduledEvent = "unscheduled"
 )
+
+// TimerNews is the data of an event about a timer.
+type TimerNews struct {
+	Contract string `json:"contract"`
+	Timer    string `json:"timer"`
+	ID       string `json:"id"`
+	DueMs    int64  `json:"due_ms"`
+	// Submitter is there if the event does not list its call's signers, since one of them may not see it.
+	Submitter string `json:"submitter,omitempty"`
+}
+
+// JSON encodes it.
+func (n TimerNews) JSON() []byte {
+	data, _ := json.Marshal(n) // Strings and an integer cannot fail.
+	return data
+}
+
+// HiddenSubmitter returns the submitter of an event's call, if that is not its first signer.
+func HiddenSubmitter(event *wire.Event) string {
+	var news TimerNews
+	ofTimer := event.Contract == "" && (event.Name == ScheduledEvent || event.Name == UnscheduledEvent)
+	if ofTimer && len(event.Signers) == 1 && !ValidName(event.Signers[0]) {
+		_ = json.Unmarshal(event.Data, &news) // A ledger has written it.
+	}
+	return news.Submitter
+}
 
 // ContractSigner returns the name under which a contract submits its timers' firings. No member can have it, or any
 // beginning of it, so it makes no key of a member's whatever a contract joins to it.
@@ -70,6 +97,28 @@ func FlawOfRelease(held, kept *wire.HeldTimers) *Flaw {
 	for _, prefix := range kept.Prefixes {
 		if !HoldsTimers(held, prefix) && len(held.Peers) == 0 || len(prefix) > limits.NameBytes+1+limits.TimerNameBytes {
 			return flaw(reason.NotHeld, fmt.Sprintf("%.80q", prefix))
+		}
+	}
+	return nil
+}
+
+// FlawOfVerdict returns nil if the operators' word on timers in doubt says something, and does not contradict itself.
+func FlawOfVerdict(cut *wire.CutState, verdict *wire.TimerVerdict) *Flaw {
+	const longest = limits.NameBytes + 1 + limits.TimerNameBytes + 1
+	patterns, peer := slices.Concat(verdict.GetFired(), verdict.GetUnfired()), verdict.GetUnheardPeer()
+	awaited := func(u *wire.Unlisted) bool { return u.Peer == peer && u.Unheard && !u.Unreconciled && !u.TimersKnown }
+	switch {
+	case len(patterns) > limits.KeptTimerPrefixes || slices.ContainsFunc(patterns, func(p string) bool { return len(p) > longest }):
+		return flaw(reason.TooManyNamed, limits.KeptTimerPrefixes, longest)
+	case (peer != "" || len(patterns) == 0) && !slices.ContainsFunc(cut.GetUnlisted(), awaited):
+		return flaw(reason.NotUnheard, fmt.Sprintf("%.80q", peer))
+	}
+	for i, pattern := range patterns {
+		prefix, isPrefix := strings.CutSuffix(pattern, "*")
+		for j, other := range patterns {
+			if i != j && (other == pattern || isPrefix && strings.HasPrefix(other, prefix)) {
+				return flaw(reason.NamedTwice, pattern, other)
+			}
 		}
 	}
 	return nil

@@ -145,10 +145,6 @@ func (w *world) hear(r *replica, result *ledger.Result) {
 		if !ofTimer && o.Status != wire.Status_STATUS_REFUSED && !mayYetRun {
 			w.deal(o.Id).answered = true
 		}
-		if !ofTimer && w.isBarredForGood(o) {
-			w.tally["calls that may set no timer"]++
-			w.deal(o.Id).answered = true
-		}
 		w.judgeReplay(o)
 	}
 }

@@ -100,6 +100,10 @@ func (w *world) remedy(n *node) *wire.Proposal {
 			w.tally["reconciled periods"]++
 			return &wire.Proposal{Change: &wire.Proposal_Reconciled{Reconciled: period.Peer}}
 		}
+		if period.Unheard && !period.TimersKnown && w.node(period.Peer) == nil && !state.Closed && n.Format != oldFormat {
+			w.tally["unheard peers that ran no timer"]++
+			return &wire.Proposal{Change: &wire.Proposal_TimerVerdict{TimerVerdict: &wire.TimerVerdict{UnheardPeer: period.Peer}}}
+		}
 	}
 	for _, status := range n.View().Ports {
 		if name := status.Port.Name; name != contractName && status.UnheardMs > 0 && !state.GetClosed() { // It has no connector.

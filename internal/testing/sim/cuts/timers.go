@@ -181,11 +181,6 @@ func (w *world) hearOfTimer(r *replica, leaf *wire.Leaf) bool {
 	return true
 }
 
-// isBarredForGood reports whether a call may set no timer until its root hears a ledger that never answers. Its client gives up.
-func (w *world) isBarredForGood(o *wire.Outcome) bool {
-	return o.Fault.GetCause() == string(reason.TimerMayRepeat) && !w.stormy() && w.node(o.Fault.Details[1]) == nil
-}
-
 // dealOf returns the deal that a tree is, or "" if the tree only sets a timer.
 func (w *world) dealOf(id string) string {
 	id = numberOf(id)

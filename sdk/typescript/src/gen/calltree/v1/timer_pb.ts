@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/timer.proto.
  */
 export const file_calltree_v1_timer: GenFile = /*@__PURE__*/
-  fileDesc("ChdjYWxsdHJlZS92MS90aW1lci5wcm90bxILY2FsbHRyZWUudjEiXwoGRmlyaW5nEgwKBG5hbWUYASABKAkSDgoGZHVlX21zGAIgASgDEg8KB3BhcnRpZXMYAyADKAkSEQoJcmVqZWN0aW9uGAQgASgJEhMKC3JlamVjdGVkX2J5GAUgASgJIj4KCkhlbGRUaW1lcnMSDgoGaGVpZ2h0GAEgASgEEhAKCHByZWZpeGVzGAIgAygJEg4KBXBlZXJzGK4DIAMoCUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
+  fileDesc("ChdjYWxsdHJlZS92MS90aW1lci5wcm90bxILY2FsbHRyZWUudjEiXwoGRmlyaW5nEgwKBG5hbWUYASABKAkSDgoGZHVlX21zGAIgASgDEg8KB3BhcnRpZXMYAyADKAkSEQoJcmVqZWN0aW9uGAQgASgJEhMKC3JlamVjdGVkX2J5GAUgASgJIj4KCkhlbGRUaW1lcnMSDgoGaGVpZ2h0GAEgASgEEhAKCHByZWZpeGVzGAIgAygJEg4KBXBlZXJzGK4DIAMoCSJUCgxUaW1lclZlcmRpY3QSDgoGaGVpZ2h0GAEgASgEEg0KBWZpcmVkGAIgAygJEg8KB3VuZmlyZWQYAyADKAkSFAoMdW5oZWFyZF9wZWVyGAQgASgJQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z");
 
 /**
  * Firing marks a tree that a timer has started. Its only signer is @LEDGER:CONTRACT, which is no member.
@@ -93,4 +93,44 @@ export type HeldTimers = Message<"calltree.v1.HeldTimers"> & {
  */
 export const HeldTimersSchema: GenMessage<HeldTimers> = /*@__PURE__*/
   messageDesc(file_calltree_v1_timer, 1);
+
+/**
+ * TimerVerdict is the operators' word on timers that may have fired in lost blocks. From format 8.
+ *
+ * @generated from message calltree.v1.TimerVerdict
+ */
+export type TimerVerdict = Message<"calltree.v1.TimerVerdict"> & {
+  /**
+   * The last block whose timers are meant.
+   *
+   * @generated from field: uint64 height = 1;
+   */
+  height: bigint;
+
+  /**
+   * The contract/name of timers that are in doubt, and have fired, or have not. One that ends in * is a prefix.
+   *
+   * @generated from field: repeated string fired = 2;
+   */
+  fired: string[];
+
+  /**
+   * @generated from field: repeated string unfired = 3;
+   */
+  unfired: string[];
+
+  /**
+   * A peer that has not been heard since a cut. No call will be made again whose timers have fired there.
+   *
+   * @generated from field: string unheard_peer = 4;
+   */
+  unheardPeer: string;
+};
+
+/**
+ * Describes the message calltree.v1.TimerVerdict.
+ * Use `create(TimerVerdictSchema)` to create a new message.
+ */
+export const TimerVerdictSchema: GenMessage<TimerVerdict> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_timer, 2);
 

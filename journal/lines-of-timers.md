@@ -1,0 +1,20 @@
+# Lines of timers
+
+## The problem
+
+A contract's timers had one queue by time. A sound timer was 62 s late behind 30,000 that waited for a missing ledger, and 75 s late behind another member's
+300,000. The aim is 2 s beside 250,000.
+
+## The rule
+
+Timers share a line only if whatever holds up one may fairly hold up the rest, and lines take turns. There are five kinds: first firings, rationed ones, retries,
+rationed retries, and retries that wait for something outside the contract. A submitter with over 256 timers has its own of each, for each method.
+
+| option | why it is not enough, or not taken |
+| --- | --- |
+| three queues, for first firings, retries and rationed timers | 250,000 first firings take 83 s at the ledger's rate, even if each is refused at once |
+| a line for every submitter | a checkpoint names every line, and every block looks at each. An index of lines in the store would avoid that, at two more writes for each firing |
+| lines by submitter and method alone | the ledger that a timer needs may depend on its arguments. So a line that is behind gives half of its turns to timers that have just fallen due |
+| 50 undecided firings for each line past the contract's 2,000 | tried. One submitter's first 256 timers filled the shared line, and another's timer was 550 ms late in the test, until the peer was suspected. With 300 it was under 200 ms |
+
+A timer still waits if a crowd with its own submitter and method falls due at about the same time. Nothing tells them apart until they run.
