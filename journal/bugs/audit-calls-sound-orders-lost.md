@@ -8,6 +8,7 @@
 
 **Cost.** One more query for each audit. A full count can no longer be run on a standby.
 
-**Limit.** A chain's node that has fallen behind by more than the port's lag still looks like a chain that has lost blocks.
+A chain's node that has fallen behind also lacks orders. So an audit that finds any missing fails as not known, unless the node has a block from
+after the ledger was read. A chain that has really lost blocks is reported once it has made another. `TestANodeThatIsBehindShowsNoLoss` shows that.
 
 **Test.** `TestOutsideEventsThatANodeHasPrunedAreNotALoss` and `TestOutsideAStandbysBooksAreNotBelieved`. In `tools/faults`, `pruned-logs-called-lost-commits.sh` and `replica-audit-calls-commits-lost.sh`.

@@ -12,7 +12,7 @@ A lost hold is in the repair even before the ledger has heard that it is split, 
 
 The order of the ids needs no new field, but is wrong for a try that is held up until a later deal has paid its funds in. It is used for orders from before format 8, since it survives a lost answer.
 
-**Limit.** If the system has lost only open orders, and none that was booked, those still go by their ids.
+The first fix sorted only audits that had found a booked order lost. Every audit with findings is now sorted, which `TestOpenOrdersAloneAreRedoneInTurn` shows.
 
 **Cost.** Up to 10 bytes for each open order, and about 20 in the journal for each booked one.
 

@@ -77,12 +77,19 @@ const (
 // Audit compares the port with everything in the outside system's own books. It changes nothing.
 func (w Witness) Audit(ctx context.Context) (*Audit, error) {
 	audit, err := w.audit(ctx, thorough)
-	if err != nil || audit.Booked == audit.Confirmed {
+	if err != nil || len(audit.Findings) == 0 {
 		return audit, err
 	}
-	if err := w.nameLost(ctx, audit); err != nil {
-		audit.Notes = append(audit.Notes, err.Error())
+	if audit.Booked != audit.Confirmed {
+		if err := w.nameLost(ctx, audit); err != nil {
+			audit.Notes = append(audit.Notes, err.Error())
+		}
 	}
+	now, _, err := w.openOrders(ctx)
+	if err != nil {
+		return nil, err
+	}
+	putInTurn(audit.Findings, now.GetOpen())
 	return audit, nil
 }
 
@@ -146,9 +153,21 @@ func (w Witness) audit(ctx context.Context, depth depth) (*Audit, error) {
 		}
 		if len(audit.Findings) == 0 || !began.Before(caughtUp) {
 			audit.reading, audit.at = reading, at
-			return audit, nil
+			return audit.unlessBehind(books.Reached)
 		}
 	}
+}
+
+// unlessBehind fails if the books lack something, and come from a copy that has yet to reach the time of the ledger's block.
+func (a *Audit) unlessBehind(reached time.Time) (*Audit, error) {
+	lacks := a.lacksConfirms(a.Booked) ||
+		slices.ContainsFunc(a.Findings, func(f Finding) bool { return f.Kind == Split && f.Hold != nil && f.Hold.State == port.Unknown })
+	read := time.UnixMilli(a.at.GetTimeMs()).Truncate(time.Second)
+	if !lacks || reached.IsZero() || !reached.Before(read) {
+		return a, nil
+	}
+	return nil, fmt.Errorf("%w: it lacks orders, but has reached only %s, and the ledger was read at %s; ask one that has caught up",
+		ErrBehind, reached.UTC().Format(time.RFC3339), read.UTC().Format(time.RFC3339))
 }
 
 func (w Witness) ask(ctx context.Context, query *wire.PortQuery) (*wire.PortReply, *wire.Header, error) {

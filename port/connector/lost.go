@@ -81,9 +81,7 @@ func (w Witness) nameLost(ctx context.Context, audit *Audit) error {
 		audit.Notes = append(audit.Notes, "some lost orders are not in the history that this member can read: "+
 			"an auditor also sees those from before it was a witness, unless the validators have pruned them")
 	}
-	now, _, err := w.openOrders(ctx)
-	putInTurn(audit.Findings, now.GetOpen())
-	return err
+	return nil
 }
 
 // FindBooked returns what a port's journal says of those of some ids that are booked. It needs no outside system, and fails

@@ -62,6 +62,8 @@ type world struct {
 	callers   []string
 	terms     map[port.ID][]byte
 	account   *wire.PortAccount
+	// ordered are the terms of every listed order, which then has a deal too.
+	ordered []byte
 }
 
 type listing struct {
@@ -198,7 +200,11 @@ func (w *world) AskPort(_ context.Context, _ client.Signer, _ string, query *wir
 		height = uint64(len(w.journal)) + 1
 		reply.Status, reply.Open = w.status(), slices.Clone(w.splits)
 		for _, l := range w.listed {
-			reply.Open = append(reply.Open, &wire.OpenOrder{Order: &wire.PortOrder{Verb: uint32(l.Verb), Id: l.ID[:]}})
+			open := &wire.OpenOrder{Order: &wire.PortOrder{Verb: uint32(l.Verb), Id: l.ID[:], Terms: w.ordered}}
+			if w.ordered != nil {
+				open.Root = "shop"
+			}
+			reply.Open = append(reply.Open, open)
 		}
 	})
 	for _, id := range query.GetBookings().GetIds() {

@@ -44,6 +44,8 @@ var (
 	ErrUnreachable = errors.New("the outside system cannot be reached")
 	// ErrOwnFailure marks a page in which each order that has no answer has failed by itself, and has held up no other.
 	ErrOwnFailure = errors.New("the outside system could not do it")
+	// ErrBehind ends an audit whose books lack orders, but come from a copy of the system that may only be behind.
+	ErrBehind = errors.New("it is not known whether the books reconcile, since the outside system's node may be behind")
 	// ErrOtherPlace marks a system that is not the one for which governance has opened the port.
 	ErrOtherPlace = errors.New("this is not the port's outside system")
 )
@@ -108,13 +110,15 @@ type Books struct {
 	LeftOut []string
 	// Notes are what an operator should know, although nothing is wrong with the books.
 	Notes []string
+	// Reached is the time of the system's latest record, if these books come from a copy that can fall behind, such as a chain's node.
+	Reached time.Time
 }
 
 // Hold is what an outside system has recorded for one id.
 type Hold struct {
 	ID    port.ID
 	State port.State
-	// Terms may be nil if the system does not keep them.
+	// Terms are those of the try, or the same JSON value. They may be nil if the system does not keep them.
 	Terms []byte
 }
 

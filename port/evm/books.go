@@ -15,6 +15,11 @@ import (
 
 // Books implements connector.Outside. It reads one final block, and asks each token itself what the port has.
 func (c *Connector) Books(ctx context.Context, inquiry connector.Inquiry) (books connector.Books, err error) {
+	head, err := c.final.node.Block(ctx, chain.Latest)
+	if err != nil {
+		return books, err
+	}
+	books.Reached = time.Unix(int64(head.Timestamp), 0)
 	final, err := c.snapshot(ctx)
 	if err != nil {
 		return books, err
