@@ -31,6 +31,5 @@ root that has no UUIDv7. No throughput was measured.
 **Wrong guesses.** The reason for the wait was first put in the outcome's own fault, which the TypeScript SDK of 356aa418 reads as a refusal.
 A root first ignored the list of an expelled peer, which never sent it again. The search in `sim/cuts` found that, with seed 9 of its ports.
 
-**Limits.** A UUIDv7 that first arrives at its date is [taken for new](bugs/early-id-is-paid-twice-outside.md). A port that was opened in lost
-blocks is [unknown to the ledger](bugs/lost-port-rejects-paid-call.md) until it is opened again. A ledger that is put back, and then commits a deal on a hold of the lost history before any audit has
-compared the two, has booked the wrong payment. Connectors compare them when they start, but only if the port has callers.
+**Limits.** A port that was opened in lost blocks is [known only to peers and operators](bugs/lost-port-rejects-paid-call.md). A ledger that is put back
+can [book a deal on a lost hold](bugs/deal-is-booked-on-lost-hold.md) if the outside system lists no terms.

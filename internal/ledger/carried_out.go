@@ -48,15 +48,15 @@ func tellingAtFounding(config Config, other *wire.LedgerGenesis, latecomer bool)
 func (v peerLosses) isUntold() bool { return v.Telling.GetAwaitedMs() > 0 && v.l.cutsEver() > 0 }
 
 func (v peerLosses) portsDoubt() bool {
-	return slices.ContainsFunc(v.l.ports, func(book *orders.Book) bool { return book.DoubtsRoot(v.Peer()) })
+	return v.l.lacksPort() || slices.ContainsFunc(v.l.ports, func(book *orders.Book) bool { return book.DoubtsRoot(v.Peer()) })
 }
 
-// promiseList goes into a Done. It reports whether a list is to follow.
+// promiseList goes into a Done. It reports whether a list is to follow. A closed ledger may yet learn of a port that it has lost.
 func (v peerLosses) promiseList() bool {
 	if !v.l.weighsPaidCalls() || !v.Restart.Theirs.AwaitsList {
 		return false
 	}
-	follows := v.portsDoubt() || v.l.appliedUntilMs(v.Peer()) > 0
+	follows := v.l.closed() || v.portsDoubt() || v.l.appliedUntilMs(v.Peer()) > 0
 	for _, source := range v.l.paidSources() {
 		v.l.store.Scan(source+v.Peer()+"/", "", func(string, []byte) bool { follows = true; return false })
 	}
@@ -79,13 +79,32 @@ func (v peerLosses) awaitList(follows bool) {
 
 // listAgain is for a call that is to be listed, and may sort before those that have been.
 func (l *losses) listAgain(root string) {
-	if p := l.streams[root]; p != nil && p.Telling != nil && p.Telling.Cursor != nil {
+	if p := l.streams[root]; p != nil && p.Telling.GetCursor() > unpromised {
 		p.Telling.Cursor = new("")
 	}
 }
 
+// unpromised is the cursor of a list that the peer has yet to be told to wait for. It is told by a page with no calls.
+const unpromised = "!"
+
+// promiseAnotherList is for a port that is opened in doubt. A peer that has lost nothing takes no notice.
+func (l *state) promiseAnotherList() {
+	for _, p := range l.peers {
+		if p.Telling != nil && p.has(rule.PortsCounted) {
+			p.Telling.Cursor = new(unpromised)
+		}
+	}
+}
+
 func (v levelling) sendList() {
-	if v.Telling == nil || v.Telling.Cursor == nil || v.Restart != nil || v.Expelled || v.l.closed() || v.portsDoubt() {
+	if v.Telling == nil || v.Telling.Cursor == nil || v.Restart != nil || v.Expelled {
+		return
+	}
+	if *v.Telling.Cursor == unpromised {
+		v.say(&ledgerpb.Levelling{CarriedOut: new(ledgerpb.CarriedOut)})
+		v.Telling.Cursor = new("")
+	}
+	if v.l.closed() || v.portsDoubt() {
 		return
 	}
 	for room := limits.LevelledBytes; room > 0 && v.Telling.Cursor != nil && v.Backlog() <= v.Window/2; {
@@ -116,6 +135,9 @@ func (v levelling) nextPage() *ledgerpb.CarriedOut {
 // the end, which leaves it to the operators.
 func (v levelling) takeList(page *ledgerpb.CarriedOut) {
 	l := v.l
+	if len(page.Calls) == 0 && !page.Last && l.weighsPaidCalls() && l.isSoonAfterOpening() {
+		v.telling().AwaitedMs = max(v.telling().AwaitedMs, l.openedMs())
+	}
 	if v.Telling.GetAwaitedMs() == 0 {
 		return
 	}

@@ -56,7 +56,7 @@ func (l *trees) conclude(p *presence) {
 		return p.Tree.Provable && !other.founder && !slices.Contains(p.Tree.Latecomers, other.Peer()) ||
 			slices.Contains(p.Tree.Expelled, other.Peer())
 	})
-	switch doubt := l.whyUndecidable(p, true); {
+	switch doubt := cmp.Or(l.whyUndecidable(p, true), l.whyTooEarly(p)); {
 	case doubt != nil:
 		l.abort(p, doubt, nil)
 	case absent >= 0:

@@ -84,7 +84,11 @@ func (l *Ledger) runBlock(block *Block, mayHandOver bool) (*Result, error) {
 	result := &Result{Skipped: true}
 	var next *wire.ValidatorSet
 	if l.charter.Unsealed == nil {
-		if timed := l.readClocks(block.Readings); l.clock.TimeMs > 0 && (timed || !block.hasInputs()) {
+		timed := l.readClocks(block.Readings)
+		if timed {
+			l.noteResumed()
+		}
+		if l.clock.TimeMs > 0 && (timed || !block.hasInputs()) {
 			result.Skipped = foreign
 			result.Started, result.RepeatedBytes = l.executeInputs(block)
 			result.Steps, next = l.spent(), l.nextValidators(block.Readings)

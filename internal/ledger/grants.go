@@ -75,6 +75,9 @@ func (l *revocations) grants() (all []grant) {
 	for _, book := range l.ports {
 		all = append(all, porting{l.state}.grantsOf(book)...)
 	}
+	if count := l.countOfPorts(); l.has(rule.PortsCounted) && !slices.Contains(c.Revoked, count.hash()) {
+		all = append(all, count)
+	}
 	set := c.Limits.ProtoReflect()
 	for fields, i := set.Descriptor().Fields(), 0; i < fields.Len(); i++ {
 		field := fields.Get(i)

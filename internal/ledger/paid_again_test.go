@@ -6,10 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/knownbug"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/wire"
 )
@@ -34,16 +36,18 @@ func TestAUUIDThatHasWaitedIsTooOldOnceAPeerHasNamedItsDate(t *testing.T) {
 	require.Equal(t, "1", w.count("b"))
 }
 
-// payEarly pays for a call whose id is dated ahead, loses it in a cut, and accepts the payment without naming its deal.
-func (w portWorld) payEarly(root, script string, dateMs int64) {
+// payUnnamed makes a call, loses it in a cut, and accepts any payment without naming its deal. It returns the call's outcome.
+func (w portWorld) payUnnamed(id, root, script string) *wire.Outcome {
 	keptByRoot, kept := w.ledger(root).Checkpoint(), w.ledger("b").Checkpoint()
-	w.submit(w.call(datedID(dateMs), root, script))
+	w.submit(w.call(id, root, script))
 	w.settle()
 	order := w.report("bob")[0].ID
 	w.carry()
 	w.carry()
+	outcome := w.outcomes[id]
 	w.cutWithPort(root, keptByRoot, kept)
 	require.Empty(w.t, w.enact("b", repairing(&wire.PortRepair{Lost: port.Tally{}.Without(order).Message(), Resume: true})))
+	return outcome
 }
 
 func TestAUUIDThatIsDatedAheadWaitsLikeAnyOldID(t *testing.T) {
@@ -53,7 +57,7 @@ func TestAUUIDThatIsDatedAheadWaitsLikeAnyOldID(t *testing.T) {
 			t.Run(root+" "+name, func(t *testing.T) {
 				w := newPortWorld(t)
 				dateMs := w.nowMs + aheadMs
-				w.payEarly(root, script, dateMs)
+				w.payUnnamed("x", root, script)
 				id := datedID(dateMs)
 				for i, afterMs := range sentAfterMs {
 					w.live(dateMs + afterMs - w.nowMs)
@@ -70,18 +74,114 @@ func TestAUUIDThatIsDatedAheadWaitsLikeAnyOldID(t *testing.T) {
 	}
 }
 
-func TestAUUIDThatFirstComesAgainAtItsDateIsTakenForNew(t *testing.T) {
-	w := newPortWorld(t)
-	dateMs := w.nowMs + 20_000
-	w.payEarly("b", "ask x", dateMs)
-	w.live(dateMs - w.nowMs)
-	w.carry()
-	w.sendAgain(datedID(dateMs), "b", "ask x", 2)
-	var verdict error
-	if orders := w.report("bob"); len(orders) > 0 {
-		verdict = fmt.Errorf("the port is asked again: %v", orders)
+// sendNow is sendAgain for a call that is signed long after the world's start.
+func (w portWorld) sendNow(id, root, script string, attempt uint32) *wire.Outcome {
+	delete(w.outcomes, id)
+	w.block(w.ledger(root), &wire.Payload{Calls: [][]byte{w.sign(w.fresh(id, root, script), attempt)}})
+	w.settle()
+	return w.outcomes[id]
+}
+
+func TestNoUUIDIsPaidTwiceWhateverItsDate(t *testing.T) {
+	for root, script := range map[string]string{"b": "ask x", "a": "call b [ ask x ]"} {
+		for _, aheadMs := range []int64{0, limits.PaidAheadMs, 20_000, 2 * limits.IDGraceMs} {
+			t.Run(fmt.Sprint(root, " ", aheadMs), func(t *testing.T) {
+				w := newPortWorld(t)
+				dateMs := w.nowMs + aheadMs
+				first := w.payUnnamed(datedID(dateMs), root, script)
+				w.nowMs = max(w.nowMs, dateMs)
+				w.run()
+				w.carry()
+				again := w.sendNow(datedID(dateMs), root, script, 2)
+				if first.Status == wire.Status_STATUS_COMMITTED {
+					require.LessOrEqual(t, aheadMs, int64(limits.PaidAheadMs), "it has been paid before its date")
+					w.wantUndecided(again)
+					require.Empty(t, w.report("bob"))
+					return
+				}
+				require.EqualValues(t, reason.IDAhead, first.Fault.GetCause())
+				require.InDelta(t, min(aheadMs, limits.IDGraceMs), first.Fault.RetryAfterMs, 1000)
+				w.carry()
+				require.Equal(t, wire.Status_STATUS_COMMITTED, w.outcomes[datedID(dateMs)].GetStatus())
+			})
+		}
 	}
-	knownbug.Expect(t, verdict, "asked again")
+}
+
+// cutBeforePort loses the opening of b's port, after its peers have had b's deposit.
+func cutBeforePort(t *testing.T, root string) portWorld {
+	w := portWorld{cutWorld: newCutWorld(t, nil)}
+	w.run()
+	keptByRoot, kept := w.ledger(root).Checkpoint(), w.ledger("b").Checkpoint()
+	require.Empty(t, w.enact("b", bobsPort(nil)))
+	w.run()
+	w.cutWithPort(root, keptByRoot, kept)
+	return w
+}
+
+func TestNoOldCallIsDecidedWhileADepositShowsThatAPortIsLost(t *testing.T) {
+	for _, root := range []string{"a", "b"} {
+		t.Run(root, func(t *testing.T) {
+			t.Parallel()
+			w := cutBeforePort(t, root)
+			w.wantUndecided(w.sendNow("x", root, "reject gone", 1))
+			w.nowMs += limits.LostPortsMs + 2000
+			w.run()
+			w.wantUndecided(w.sendNow("x", root, "reject gone", 2))
+			require.Equal(t, wire.Status_STATUS_COMMITTED, w.sendNow(datedID(w.nowMs), root, "put k 1", 1).GetStatus())
+
+			require.Empty(t, w.enact("b", bobsPort(nil)))
+			w.run()
+			w.wantUndecided(w.sendNow("x", root, "reject gone", 3))
+			w.wantNeverDenied("x")
+			require.Nil(t, w.audit(w.status().Review, true).Fault)
+			w.run()
+			require.Equal(t, wire.Status_STATUS_REJECTED, w.sendNow("x", root, "reject gone", 4).GetStatus())
+		})
+	}
+}
+
+// cutBeforeAnyDeposit has both ledgers lose blocks of which nobody else has heard.
+func cutBeforeAnyDeposit(t *testing.T) portWorld {
+	t.Parallel()
+	w := portWorld{cutWorld: newCutWorld(t, nil)}
+	keptByRoot, kept := w.ledger("a").Checkpoint(), w.ledger("b").Checkpoint()
+	require.Empty(t, w.enact("b", bobsPort(nil)))
+	ofRoot, ofPort := must(w.ledger("a").Cut(keptByRoot, ledger.CutTerms{})), must(w.ledger("b").Cut(kept, ledger.CutTerms{}))
+	w.acceptOnly(ofRoot, "b", "c", "d")
+	w.acceptOnly(ofPort, "a", "c", "d")
+	return w
+}
+
+func TestAnotherRootWaitsForThePortsLedgerToOpenAndForAPortThatIsOpenedAgain(t *testing.T) {
+	w := cutBeforeAnyDeposit(t)
+	w.runWith(func(l *testbed.Ledger) [][]byte {
+		if l == w.ledger("b") {
+			return nil
+		}
+		return l.Reopenings()
+	})
+	w.wantUndecided(w.sendAgain("y", "a", "reject gone", 1))
+	w.wantGrant("b", "a count of ports of 0", true)
+	w.run()
+	require.Empty(t, w.enact("b", bobsPort(nil)))
+	w.run()
+	w.wantUndecided(w.sendAgain("x", "a", "call b [ ask x ]", 2))
+	w.wantNeverDenied("x")
+	require.Nil(t, w.audit(w.status().Review, true).Fault)
+	w.run()
+	w.sendAgain("x", "a", "call b [ ask x ]", 3)
+	require.Len(t, w.report("bob"), 1)
+}
+
+func TestOperatorsWhoConfirmTooFewPortsHaveAPaidCallRejected(t *testing.T) {
+	w := cutBeforeAnyDeposit(t)
+	w.run()
+	var verdict error
+	if outcome := w.sendAgain("x", "b", "reject gone", 1); !request.AwaitsPorts(outcome) {
+		verdict = fmt.Errorf("it is %v", outcome.Status)
+	}
+	knownbug.Expect(t, verdict, "STATUS_REJECTED")
 }
 
 func TestACallIsNotRejectedForAPortThatACutHasLost(t *testing.T) {

@@ -31,7 +31,7 @@ func (l *losses) dateDoubts() {
 	l.noteOpened()
 	date := func(untilMs *int64) {
 		if *untilMs == untilOpen {
-			*untilMs = l.clock.TimeMs
+			*untilMs = l.lostUntilMs()
 		}
 	}
 	for _, book := range l.ports {
@@ -69,6 +69,9 @@ func (l *ids) awaitedFor(submitter, id string, isNew bool) *wire.Fault {
 		if !isNew && l.mayBeOlder(submitter, id, book.UnsaidMs()) || book.Suspects(deal) {
 			return l.portUnavailable(book, reason.PortMayHavePaid)
 		}
+	}
+	if !isNew && l.lacksPort() && l.mayBeOlder(submitter, id, l.openedMs()) {
+		return l.portIsLost()
 	}
 	for _, p := range l.peers {
 		if !isNew && l.mayBeOlder(submitter, id, p.Telling.GetAwaitedMs()) {

@@ -131,7 +131,7 @@ func (l *trees) enterForgotten(book *orders.Book, repair *wire.PortRepair) {
 	if repair.AllNamed {
 		book.TakeAllAsNamed()
 	} else if unnamed {
-		book.UnnamedMs = max(book.UnnamedMs, l.clock.TimeMs)
+		book.UnnamedMs = max(book.UnnamedMs, l.lostUntilMs())
 	}
 }
 

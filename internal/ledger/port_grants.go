@@ -49,8 +49,14 @@ func (l porting) grantsOf(book *orders.Book) (all []grant) {
 	return all
 }
 
+// AwaitsLostPorts is among a ledger's Grants while a deposit shows that it has had more ports.
+const AwaitsLostPorts = "calls from before the cut, once every port that lost blocks had opened is open again"
+
 // named has a line for each port that would take no deal although its ledger were open.
 func (l porting) named() (names []string) {
+	if l.lacksPort() {
+		names = append(names, AwaitsLostPorts)
+	}
 	for _, book := range l.ports {
 		if book.Suspended() {
 			names = append(names, fmt.Sprintf("port %s, once its terms have been proposed again", book.Port.Name))

@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/orders"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
@@ -13,31 +15,61 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// Lost blocks may have opened a port, and paid through it. No book is then left to be in doubt. So while operators may still be
-// putting back what was lost, a call that could be from before is not rejected for a missing port, contract or method, and every
-// port that is opened must give its account as the others have.
+// Lost blocks may have opened a port, and paid through it. No book is then left to be in doubt. So the number of ports is a grant
+// (grants.go). If a deposit shows that the ledger had more, every call that could be from before waits until it has them again.
+// If none does, only the operators can know, and they confirm that number before the ledger opens. Peers wait for that too.
+//
+// They may be wrong. So while they may still be putting back what was lost, such a call is not rejected for a missing port,
+// contract or method, and every port that is opened must give its account as the others have.
 
-// openedKey has the count of losses, and the time at which the ledger opened after the latest.
+// openedKey has the count of losses, and the lostUntilMs of the block in which the ledger opened after the latest.
 const openedKey = "#opened"
 
-// openedMs is untilOpen until that has happened.
-func (l *state) openedMs() int64 {
-	stored := l.store.Get(openedKey)
+// sinceLoss returns the time that a key has for the latest loss, or untilOpen.
+func (l *state) sinceLoss(key string) int64 {
+	stored := l.store.Get(key)
 	if stored == nil || binary.BigEndian.Uint32(stored) != l.cutsEver() {
 		return untilOpen
 	}
 	return int64(binary.BigEndian.Uint64(stored[4:]))
 }
 
-func (l *losses) noteOpened() {
-	if l.weighsPaidCalls() && l.openedMs() == untilOpen {
-		l.store.Set(openedKey, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, l.cutsEver()), uint64(l.clock.TimeMs)))
+// noteSinceLoss keeps the first time that it is given after each loss.
+func (l *state) noteSinceLoss(key string, timeMs int64) {
+	if l.weighsPaidCalls() && l.sinceLoss(key) == untilOpen {
+		l.store.Set(key, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, l.cutsEver()), uint64(timeMs)))
 	}
 }
 
+func (l *state) openedMs() int64 { return l.sinceLoss(openedKey) }
+
+func (l *losses) noteOpened() { l.noteSinceLoss(openedKey, l.lostUntilMs()) }
+
+// countOfPorts is taken away for good by the opening of another port, since none is ever removed.
+func (l *state) countOfPorts() grant {
+	return grant{fmt.Sprintf("a count of ports of %d", len(l.ports)), func(*ledgerpb.Deposit) {}}
+}
+
+// lacksPort reports whether a deposit has shown that lost blocks had more ports. One that may be forged counts only for a time.
+func (l *state) lacksPort() bool {
+	c := l.charter
+	if len(c.Revoked) == 0 || !l.weighsPaidCalls() || !slices.Contains(c.Revoked, l.countOfPorts().hash()) {
+		return false
+	}
+	return c.ChecksTags || l.isSoonAfterOpening()
+}
+
+func (l *state) portIsLost() *wire.Fault {
+	fault := l.fault(contract.Unavailable, reason.PortIsLost, l.name)
+	fault.RetryAfterMs = limits.RetryAfterMs
+	return fault
+}
+
+func (l *state) isSoonAfterOpening() bool { return l.openedMs() >= l.clock.TimeMs-limits.LostPortsMs }
+
 // unknownPortsMs is zero unless a port may still be missing. Its deals had all been made by then.
 func (l *state) unknownPortsMs() int64 {
-	if !l.weighsPaidCalls() || l.openedMs() < l.clock.TimeMs-limits.LostPortsMs {
+	if !l.weighsPaidCalls() || !l.isSoonAfterOpening() && !l.lacksPort() {
 		return 0
 	}
 	return l.openedMs()
@@ -46,6 +78,9 @@ func (l *state) unknownPortsMs() int64 {
 func (l porting) newBook(opened *wire.Port) *orders.Book {
 	book := orders.New(opened, l.cutsEver(), l.random.Uint64())
 	book.AwaitAccount(l.unknownPortsMs())
+	if book.UnheardMs > 0 {
+		l.promiseAnotherList()
+	}
 	return book
 }
 

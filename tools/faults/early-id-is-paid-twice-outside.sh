@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Shows at 8ef39ab1. Alice's clock is 5 minutes ahead, so her UUIDv7 is too, which is within the 30 that are allowed. The bank pays
-# for her call, and a cut loses it. The bank lists no terms, so the operators enter the order with --forgotten, and have yet to
+# Shows at 8ef39ab1 with AHEAD=300000. Alice's clock is AHEAD ms ahead, so her UUIDv7 is too. The bank pays for her call once that
+# date has come, and a cut loses it. The bank lists no terms, so the operators enter the order with --forgotten, and have yet to
 # name the deal. She sends the call again under its id. It must wait, and not be paid again.
 # CASE=rejected: the connector is down instead, and the call must not be rejected. CONTROL=1 dates the id by a true clock.
 source "$(dirname "$0")/operator-common.inc"
@@ -29,10 +29,11 @@ shipped a
 
 storage_fails a
 [ "${CASE:-}" != rejected ] || offer
-ahead=300000; [ -z "${CONTROL:-}" ] || ahead=0
+ahead=${AHEAD:-20000}; [ -z "${CONTROL:-}" ] || ahead=0
 date=$(printf %012x $(($(date +%s%3N) + ahead))); id=${date:0:8}-${date:8}-7000-8000-000000000001
 buy() { says call a/shop.buy '{}' --id "$id" --as alice --booked --patience "$1" --timeout 60s; }
 buy 30s || bad "the purchase: $(<out)"
+[ "$(date +%s%3N)" -gt $((0x$date - 1500)) ] || fault "the bank has paid before the date of the id"
 echo "Before the cut, the seller has been paid $(paid)."
 crash connector; lose_disks a; storage_returns a
 cut_ledger a; reopen a

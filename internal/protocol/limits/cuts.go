@@ -12,6 +12,12 @@ const RecordBytes = 8 << 10
 // ClaimedCalls is how many undecided calls one peer can say that it has carried out.
 const ClaimedCalls = 1 << 18
 
+// PaidAheadMs is how far ahead of its root's time a UUIDv7 may be dated, if its deal is to commit with an order through a port.
+const PaidAheadMs = 1000
+
+// StaleClockMs is how far the first blocks after a restart may be from the last before it, while they go by old readings.
+const StaleClockMs = 5000
+
 // FreshIDMs is how near to its date a UUIDv7 must first arrive to count as new, soon after a cut.
 const FreshIDMs = 5000
 

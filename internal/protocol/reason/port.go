@@ -17,6 +17,10 @@ var (
 	PortBusy = define("port_busy", "the outside system behind port %s cannot grant this now")
 )
 
+// IDAhead is why a root does not yet commit a deal that has placed orders.
+var IDAhead = define("id_ahead",
+	"ledger %s pays through no port before the date of a call's UUIDv7, which is %s ms ahead: check the clock that made it")
+
 // PeerMayHavePaid is why a root does not decide a call after its cut or its founding.
 var PeerMayHavePaid = define("peer_may_have_paid",
 	"ledger %s or one of its ports may have carried out this call in a lost block: keep its id until that is known")
@@ -24,6 +28,10 @@ var PeerMayHavePaid = define("peer_may_have_paid",
 // PortMayBeLost is why a root does not reject a call for something that is missing. Its detail is the text of that rejection.
 var PortMayBeLost = define("port_may_be_lost",
 	"%s, but lost blocks may have had that, and paid this call through a port: keep its id until operators have put it back")
+
+// PortIsLost is why a root decides no old call while a deposit shows that its cut has lost the opening of a port.
+var PortIsLost = define("port_is_lost",
+	"a cut has lost a port of ledger %s, which may have paid this call: keep its id until operators have opened that port again")
 
 // IsOfPort reports whether a refusal is a port's, and says nothing of that port's ledger.
 func (c Cause) IsOfPort() bool {

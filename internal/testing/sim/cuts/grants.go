@@ -173,6 +173,22 @@ func (w *world) repeat(n *node) *wire.Proposal {
 	return next
 }
 
+// lostPort returns the latest terms of a port that the ledger lacks, if it says that it waits for one.
+func (n *node) lostPort() *wire.Proposal {
+	if !slices.Contains(n.Grants(), ledger.AwaitsLostPorts) {
+		return nil
+	}
+	for _, subject := range slices.Sorted(maps.Keys(n.enacted)) {
+		for _, proposal := range slices.Backward(n.enacted[subject]) {
+			isOpen := func(status *wire.PortStatus) bool { return status.Port.Name == proposal.GetPort().GetName() }
+			if proposal.GetPort() != nil && !slices.ContainsFunc(n.View().Ports, isOpen) {
+				return proto.CloneOf(proposal)
+			}
+		}
+	}
+	return nil
+}
+
 func (w *world) isRepeated(n *node) bool { return !w.Governance || n.reviewed && len(n.undone) == 0 }
 
 // judgeGrants follows each block of a ledger's present validators.

@@ -105,6 +105,10 @@ func (w *world) remedy(n *node) *wire.Proposal {
 			return &wire.Proposal{Change: &wire.Proposal_TimerVerdict{TimerVerdict: &wire.TimerVerdict{UnheardPeer: period.Peer}}}
 		}
 	}
+	if lost := n.lostPort(); lost != nil {
+		w.tally["ports that were opened again"]++
+		return lost
+	}
 	for _, status := range n.View().Ports {
 		if name := status.Port.Name; name != contractName && status.UnheardMs > 0 && !state.GetClosed() { // It has no connector.
 			w.tally["ports that were set aside"]++
