@@ -19,7 +19,8 @@ type LostCursorError struct {
 	Cursor Cursor
 	// Cut is the header of that cut. The last block that it kept is one below it.
 	Cut *wire.Header
-	// parted is the first height at which the cursor's history differs. It is the cut's, or that of one which the cut superseded.
+	// parted is the first height at which the cursor's history differs. It is the cut's, that of a fork which the cut names,
+	// or that of a cut which it has superseded.
 	parted uint64
 }
 
@@ -66,6 +67,9 @@ func (c *Client) lostCursor(ledger string, cursor Cursor) *LostCursorError {
 	for _, cut := range cuts {
 		if cut.Cut.Number <= cursor.Cuts && end.Cut.KeptEpoch <= cut.Epoch {
 			parted = min(parted, cut.Height)
+		}
+		if cut.Cut.Number > cursor.Cuts && cut.PartedAt() < cut.Height {
+			parted = min(parted, cut.PartedAt())
 		}
 	}
 	switch {

@@ -5,15 +5,13 @@ import (
 	"errors"
 	"time"
 
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
-// A ledger that has been put back makes other blocks at the same heights, and a cut may keep those. It does not say where that
-// fork began. But the fork was made after all the blocks that were lost, so a kept block that is later than a reader's lost one
+// A ledger that has been put back makes other blocks at the same heights, and a cut may keep those. It says where that
+// fork began only if its drafter knew of it. But the fork was made after all the blocks that were lost, so a kept block that is later than a reader's lost one
 // is of the fork.
-
-// staleClock is how far the first blocks after a restart may be from the last before it, while they go by old readings.
-const staleClock = 5 * time.Second
 
 // resumingBeforeFork moves the place to resume of a reader whose last block had a time.
 func (s *sources) resumingBeforeFork(ctx context.Context, read time.Time, err error) error {
@@ -29,7 +27,7 @@ func (s *sources) resumingBeforeFork(ctx context.Context, read time.Time, err er
 		if headers[0].Height >= lost.Cursor.Height { // The ledger's block at that height is no later, so time shows nothing.
 			return err
 		}
-		headers, failed = s.firstAt(ctx, lost.Cut.Height, timeOf(headers[0]).Add(-staleClock).UnixMilli())
+		headers, failed = s.firstAt(ctx, lost.Cut.Height, headers[0].TimeMs-limits.StaleClockMs)
 	}
 	parted := uint64(1)
 	if failure, ok := errors.AsType[*Error](failed); failed == nil {

@@ -41,3 +41,19 @@ func TestAReaderOfChangesResumesBeforeTheKeptBlocksThatAreLaterThanItsOwn(t *tes
 		}
 	}
 }
+
+func TestAReaderResumesAtTheForkThatACutNames(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.with(func() { s.statesFormat = byte(limits.Format) })
+	s.publish([]string{"first", "second", "of the fork", "of the fork too"})
+	s.enterNewestFormat()
+	c := s.accepting(s.cutOfFork(4, 3))
+	s.publish([]string{"-"})
+	for _, cursor := range []string{"100.1.0123456789abcdef", "4.1.0123456789abcdef", "4.0"} {
+		_, _, err := idsFrom(t, c, cursor)
+		if lost, ok := errors.AsType[*client.LostCursorError](err); !ok || lost.Resume().String() != "3.0@1" {
+			t.Errorf("from %s: %v", cursor, err)
+		}
+	}
+}

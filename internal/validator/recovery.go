@@ -137,6 +137,8 @@ type recoverer struct {
 	// leftOut are the sources that are not of the chosen history. forks names what has other blocks since that one's last cut.
 	leftOut map[*recovery.Source]bool
 	forks   []string
+	// parted is the first height at which a fork that has been left out may differ, or zero.
+	parted uint64
 	// unwritten says that the cut's file lacks something.
 	unwritten bool
 	// locked are the folders that must be closed.

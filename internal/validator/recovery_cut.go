@@ -88,7 +88,7 @@ func (r *recoverer) draftCut(ctx context.Context) error {
 		return err
 	}
 	terms := ledger.CutTerms{Handovers: shown, Supersedes: r.Cut.Supersedes, Sites: r.Cut.Sites, Barred: r.Cut.Barred}
-	file, err := r.rebuilt.DraftCut(terms, r.Cut.Seats)
+	file, err := r.rebuilt.DraftCut(terms, r.Cut.Seats, r.parting())
 	if err != nil {
 		return err
 	}
@@ -202,7 +202,7 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 		return fmt.Errorf("the cut keeps block %d, and these sources do not show that no other was certified there: add those of "+
 			"whoever drafted it, or draft another, in a new file", r.Height)
 	}
-	return cmp.Or(r.refuseEntered(), r.rebuilt.CheckDraft(r.Draft.Header))
+	return cmp.Or(r.refuseEntered(), r.rebuilt.CheckDraft(r.Draft.Header), r.refuseUnparted())
 }
 
 // signInTurn signs the file as it is by now, since other operators may have signed it while the sources were checked. The

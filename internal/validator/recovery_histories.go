@@ -225,6 +225,7 @@ func (r *recoverer) keepHistoryOf(ctx context.Context, named *recovery.Source) e
 	r.leftOut = map[*recovery.Source]bool{}
 	// A cut that is left out no longer gives up the blocks after it, so those are compared again.
 	for ; slices.ContainsFunc(holders, holder.isApart); holders = r.compare(ctx) {
+		r.noteParting(ctx, holders)
 		r.leaveOut(ctx, holders)
 	}
 	return context.Cause(ctx)

@@ -1,13 +1,15 @@
-# A mirror keeps the fork that a cut has given up
+# A mirror kept the fork that a cut had given up
 
-**Open. Found by** a tester of the fix of [its other half](resume-skips-fork-before-cut.md).
+**Found by** a tester of the fix of [its other half](resume-skips-fork-before-cut.md).
 
-**How it shows.** A ledger is restored from old images and runs on, and a mirror follows it. Operators then keep the original history with
-`recover --keep`. The mirror says that it is up to date, keeps the lost payment, and lacks the kept one.
+**How it showed.** A ledger was restored from old images and ran on, and a mirror followed it. Operators then kept the original history with
+`recover --keep`. The mirror said that it was up to date, kept the lost payment, and lacked the kept one.
 
-**Cause.** `resumingBeforeFork`, in `client/cursor_fork.go`, takes the kept history for the later one. Time cannot tell this case from a plain cut.
+**Cause.** A reader took the kept history for the later one. Time cannot tell this case from a plain cut.
 
-**A fix to try.** Have a mirror keep the cursors of its blocks that have rows, and step back until the ledger accepts one. Or have `recover --keep`
-put into the cut the height at which the histories part.
+**Fix.** `recover` looks for the last block that each source which it leaves out has in common with the kept history, and the cut names the next. Both
+SDKs send readers back to there. An operator who has left out a fork signs no cut that names none.
 
-**Test.** `tools/faults/mirror-keeps-fork-that-cut-gave-up.sh` is expected to fail.
+**Cost.** A binary search of each such source. Where only a receipt shows the fork, readers go back to the first block.
+
+**Tests.** `TestACutSaysWhereTheHistoryThatItGivesUpHadParted`, `TestAReaderResumesAtTheForkThatACutNames`, `fork.test.ts`, and the fault script of this name.

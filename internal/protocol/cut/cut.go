@@ -198,6 +198,9 @@ func Summary(encoded []byte, h *wire.Header) string {
 	if h.Cut.Whole {
 		admits = "Nothing is missing, by the word of its signers. That is no proof, so verify receipts."
 	}
+	if h.PartedAt() < h.Height {
+		admits += fmt.Sprintf("\nIt gives up another history, which may differ from block %d on.", h.PartedAt())
+	}
 	return fmt.Sprintf("Cut %s ends epoch %d of %s, and keeps its blocks up to %d, of %s.\n%s",
 		Name(encoded), h.Epoch, h.Ledger, h.Height-1, time.UnixMilli(h.TimeMs).UTC().Format(time.RFC3339), admits)
 }

@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"harbourline.example/calltree/internal/budget"
@@ -145,6 +147,19 @@ func (r *rollback) verifyShown(from mesh.Peer, validators *wire.ValidatorSet, la
 func RolledBack(witness string, seen *wire.Header) error {
 	return fmt.Errorf("%w: %s has seen its block %d of %s, which is not in this history", ErrRolledBack,
 		witness, seen.GetHeight(), time.UnixMilli(seen.GetTimeMs()).UTC().Format(time.RFC3339))
+}
+
+var lostBlock = regexp.MustCompile(`has seen its block (\d+) of (\S+), which`)
+
+// LostBlockIn reads the text of that error, which is all that a folder keeps of it.
+func LostBlockIn(text string) (height uint64, made time.Time, found bool) {
+	parts := lostBlock.FindStringSubmatch(text)
+	if parts == nil {
+		return 0, made, false
+	}
+	height, heightErr := strconv.ParseUint(parts[1], 10, 64)
+	made, timeErr := time.Parse(time.RFC3339, parts[2])
+	return height, made, heightErr == nil && timeErr == nil
 }
 
 func (r *rollback) current() bool {

@@ -16,7 +16,8 @@ import (
 
 // DraftCut returns the unsigned file of a cut after the last block. The terms' handovers are any that somebody has shown, in any
 // order. It fills in the rest from what has been rebuilt.
-func (r *Rebuilt) DraftCut(terms ledger.CutTerms, seats map[int]*wire.Validator) (file *wire.Succession, err error) {
+// Parted is as in wire.Header.PartedAt, or zero.
+func (r *Rebuilt) DraftCut(terms ledger.CutTerms, seats map[int]*wire.Validator, parted uint64) (file *wire.Succession, err error) {
 	var ending *wire.ValidatorSet
 	terms.Handovers, ending = r.lineage.longest(terms.Handovers)
 	terms.Next = slices.Clone(ending.Validators)
@@ -28,6 +29,9 @@ func (r *Rebuilt) DraftCut(terms ledger.CutTerms, seats map[int]*wire.Validator)
 	}
 	terms.Uncertified = r.listed()
 	rand.Read(terms.Nonce[:])
+	if parted > 0 {
+		wire.NoteParting(&terms.Nonce, parted)
+	}
 	if terms.StateHash, err = r.hashPresent(); err != nil {
 		return nil, err
 	}

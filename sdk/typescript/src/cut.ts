@@ -132,3 +132,10 @@ export function isBeyond(end: Certified, { header, certificate }: Certified): bo
   if (header.epoch !== cut.keptEpoch || header.height >= height) return true;
   return height - header.height <= cut.uncertified.length && !covers(end, certificate);
 }
+
+/** Returns the height below a cut at which a history that it gives up had parted, or 0. That follows eight zeros in its nonce. */
+export function forkOf({ stateDigest, height }: Header): bigint {
+  if (stateDigest.length < 2 * hashBytes) return 0n;
+  const nonce = new DataView(stateDigest.buffer, stateDigest.byteOffset + hashBytes, hashBytes);
+  return nonce.getBigUint64(0) === 0n && nonce.getBigUint64(8) < height ? nonce.getBigUint64(8) : 0n;
+}

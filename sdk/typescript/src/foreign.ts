@@ -3,7 +3,7 @@
 import type { Certified } from "./anchor.js";
 import type { Courier } from "./courier.js";
 import { type Cursor, LostCursorError, placeOf } from "./cursor.js";
-import { cutOf } from "./cut.js";
+import { cutOf, forkOf } from "./cut.js";
 import { CalltreeError } from "./results.js";
 
 /** Returns an error if a place lies above where an accepted cut has ended the cursor's history. */
@@ -16,12 +16,14 @@ export function lostCursor(courier: Courier, [place, mark, cuts]: Cursor): LostC
     if (number > cuts && (!end || keptEpoch <= end.header.epoch)) end = later;
   }
   if (!end) return undefined;
-  // The cursor's history parts from the ledger's at that cut, or else at one which that cut has superseded.
+  // The cursor's history parts from the ledger's at that cut, at one which it has superseded, or at a fork that a cut names.
   let parted = end.header.height;
   for (const height of courier.trust.rivalsFrom(courier.ledger, cuts)) if (height < parted) parted = height;
   for (const { header } of accepted) {
     const superseded = (header.cut?.number ?? 0) <= cuts && (end.header.cut?.keptEpoch ?? 0n) <= header.epoch;
     if (superseded && header.height < parted) parted = header.height;
+    const fork = (header.cut?.number ?? 0) > cuts ? forkOf(header) : 0n;
+    if (fork > 0n && fork < parted) parted = fork;
   }
   const [cut, start, marked] = [cutOf(end), placeOf({ height: parted, index: 0 }), mark.length > 0];
   if (place < start) return undefined;
