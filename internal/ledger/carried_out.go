@@ -51,15 +51,21 @@ func (v peerLosses) portsDoubt() bool {
 	return v.l.lacksPort() || slices.ContainsFunc(v.l.ports, func(book *orders.Book) bool { return book.DoubtsRoot(v.Peer()) })
 }
 
-// promiseList goes into a Done. It reports whether a list is to follow. A closed ledger may yet learn of a port that it has lost.
+// mayHaveToList looks among some paidSources. A closed ledger may yet learn of a port that it has lost.
+func (v peerLosses) mayHaveToList(sources ...string) bool {
+	found := v.l.closed() || v.portsDoubt() || v.l.appliedUntilMs(v.Peer()) > 0
+	for _, source := range sources {
+		v.l.store.Scan(source+v.Peer()+"/", "", func(string, []byte) bool { found = true; return false })
+	}
+	return found
+}
+
+// promiseList goes into a Done. It reports whether a list is to follow.
 func (v peerLosses) promiseList() bool {
 	if !v.l.weighsPaidCalls() || !v.Restart.Theirs.AwaitsList {
 		return false
 	}
-	follows := v.l.closed() || v.portsDoubt() || v.l.appliedUntilMs(v.Peer()) > 0
-	for _, source := range v.l.paidSources() {
-		v.l.store.Scan(source+v.Peer()+"/", "", func(string, []byte) bool { follows = true; return false })
-	}
+	follows := v.mayHaveToList(v.l.paidSources()...)
 	v.telling().Cursor = nil
 	if follows {
 		v.Telling.Cursor = new("")
@@ -87,12 +93,10 @@ func (l *losses) listAgain(root string) {
 // unpromised is the cursor of a list that the peer has yet to be told to wait for. It is told by a page with no calls.
 const unpromised = "!"
 
-// promiseAnotherList is for a port that is opened in doubt. A peer that has lost nothing takes no notice.
-func (l *state) promiseAnotherList() {
-	for _, p := range l.peers {
-		if p.Telling != nil && p.has(rule.PortsCounted) {
-			p.Telling.Cursor = new(unpromised)
-		}
+// promiseAnotherList is for a doubt that has arisen since the levelling. A peer that has lost nothing need not hear of it.
+func (v peerLosses) promiseAnotherList() {
+	if v.Cuts > 0 || v.l.predecessor.cuts > 0 {
+		v.telling().Cursor = new(unpromised)
 	}
 }
 
@@ -101,6 +105,9 @@ func (v levelling) sendList() {
 		return
 	}
 	if *v.Telling.Cursor == unpromised {
+		if !v.has(rule.PortsCounted) {
+			return
+		}
 		v.say(&ledgerpb.Levelling{CarriedOut: new(ledgerpb.CarriedOut)})
 		v.Telling.Cursor = new("")
 	}

@@ -16,7 +16,7 @@ import (
 //
 // To hold up every id for as long as a clock may be ahead would stop a ledger with a silent port for half an hour.
 //
-// A founding may also follow blocks of an earlier format, and a peer may have applied a call that used no port. So an id from
+// Lost blocks may also have been of an earlier format, and a peer may have applied a call that used no port. So an id from
 // soon after a loss must also arrive at about its date, as a call does that has just been made. The first attempt settles this,
 // and its memo carries the answer on.
 

@@ -179,6 +179,7 @@ func TestNothingIsLeftBehindInSilence(t *testing.T) {
 		"#used/ #i/ #o/ #port/ #inherited-port/ #inherited/ #logcuts/ #due/ #tried/ #sponsor/ retention ports cuts held_timers",
 		"port drawn booked stop review window heard_ms audits left_out cursor silent_at_ms answered entries revoked",
 		"doubts forgone unnamed_ms again unheard_ms accounts suspected #paid/ #applied/ #opened #resumed #late/ #repeated/ #marks/",
+		"#switched",
 		// Named as left behind.
 		"#delegate/ #revoked/ #holder/ #f/ #g/ #m/ #s/ #h/ #b/ #p/ #x/ #k/ #l/ #la/ #lu/ #lr/ #lm/ #lmp/ #lq/ presences committed",
 		"charter validators members limits contracts activations observers sites cut lost_schedule barred #deal/ #claimed/",

@@ -69,7 +69,7 @@ func (l *state) isSoonAfterOpening() bool { return l.openedMs() >= l.clock.TimeM
 
 // unknownPortsMs is zero unless a port may still be missing. Its deals had all been made by then.
 func (l *state) unknownPortsMs() int64 {
-	if !l.weighsPaidCalls() || !l.isSoonAfterOpening() && !l.lacksPort() {
+	if !l.weighsPaidCalls() || !l.isSoonAfterOpening() && !l.lacksPort() || l.sinceLoss(switchedKey) != untilOpen {
 		return 0
 	}
 	return l.openedMs()
@@ -78,8 +78,10 @@ func (l *state) unknownPortsMs() int64 {
 func (l porting) newBook(opened *wire.Port) *orders.Book {
 	book := orders.New(opened, l.cutsEver(), l.random.Uint64())
 	book.AwaitAccount(l.unknownPortsMs())
-	if book.UnheardMs > 0 {
-		l.promiseAnotherList()
+	for _, p := range l.peers {
+		if book.UnheardMs > 0 {
+			(&losses{l.state}).lossesWith(p).promiseAnotherList()
+		}
 	}
 	return book
 }

@@ -55,6 +55,9 @@ type predecessor struct {
 	oldContracts map[string]*ledgerpb.OldContract
 }
 
+// CountsCuts reports whether a key of a first state is the one that every export has.
+func CountsCuts(key string) bool { return key == usedCutsKey }
+
 func usedKey(submitter, id string) string {
 	return UsedPrefix + stubKey(submitter, id)[len(stubPrefix):]
 }

@@ -71,7 +71,9 @@ func (l *governance) switchFormat() (switched bool) {
 	if l.nextFormat == 0 {
 		return false
 	}
+	from := l.format()
 	l.version, l.nextFormat = l.nextFormat, 0
+	l.takeUpDoubts(from)
 	l.noteChanged(request.FormatSubject)
 	for _, p := range l.peers {
 		if latest := new(wire.Header); p.Latest != nil && untrusted.Unmarshal(p.Latest.Header, latest) == nil {

@@ -5,7 +5,7 @@
 **Cause.** An id counted as new if its date was after the reopening or the repair, but a member's clock may be ahead.
 
 **First fix.** While a port or a peer is in doubt, an id from the next 30 minutes is new only if it first arrives within 5 s of its date. That left
-a lost call which first came again at its date, and one that was dated further ahead. It stays, for foundings that follow an earlier format.
+a lost call which first came again at its date, and one that was dated further ahead. It stays, for lost blocks of an earlier format.
 
 **Fix.** No deal commits an order before the date of its id, give or take a second. The doubt then reaches to a second after the ledger has started
 again, and so covers every id that lost blocks can have paid. The other way was to hold up every call for half an hour after a cut, which would

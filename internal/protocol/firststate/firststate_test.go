@@ -144,3 +144,23 @@ func TestAGenesisMustFitThePortsOfItsFirstState(t *testing.T) {
 		review(strings.Replace(core+order, slip[0], slip[1], 1), same, "not as it was exported")
 	}
 }
+
+func TestAnExportFoundsNoLedgerOfAnEarlierFormat(t *testing.T) {
+	for line, wasKnown := range map[string]bool{
+		`{"key":"cash/#used/cuts","value":1}`:                true,
+		`{"key":"cash/#applied/title/alice/x","value":true}`: false,
+	} {
+		path, genesis := fileOf(t, line+"\n"), cash()
+		genesis.Format = 7
+		if _, err := firststate.Review(path, genesis, nil, isBank); err == nil || !strings.Contains(err.Error(), "needs format 8") {
+			t.Errorf("%s: %v", line, err)
+		}
+		if _, err := firststate.ReviewSealed(path, genesis, nil); (err == nil) != wasKnown {
+			t.Errorf("%s, in a genesis that exists: %v", line, err)
+		}
+		genesis.Format = 8
+		if _, err := firststate.Review(path, genesis, nil, isBank); err != nil {
+			t.Errorf("%s: %v", line, err)
+		}
+	}
+}

@@ -19,11 +19,26 @@ import (
 // Review returns the hash of a file that is about to be sealed into a genesis. Nothing can be put right afterwards, so
 // it refuses whatever the author is unlikely to have meant. Only a contract that the ledger has, or will have, may own keys.
 func Review(path string, genesis *wire.LedgerGenesis, members []*wire.Member, has func(contract string) bool) ([]byte, error) {
+	return review(path, genesis, members, has, func(key string) bool {
+		return strings.HasPrefix(key, ledger.AppliedPrefix) || ledger.CountsCuts(key)
+	})
+}
+
+// ReviewSealed is Review for a genesis that exists. It passes what an earlier release can have founded a ledger on.
+func ReviewSealed(path string, genesis *wire.LedgerGenesis, members []*wire.Member) ([]byte, error) {
+	anyContract := func(string) bool { return true }
+	return review(path, genesis, members, anyContract, func(key string) bool { return strings.HasPrefix(key, ledger.AppliedPrefix) })
+}
+
+func review(path string, genesis *wire.LedgerGenesis, members []*wire.Member, has, isExported func(string) bool) ([]byte, error) {
 	empty, ports := true, portReview{genesis, members, map[string]bool{}}
 	hash, err := read(context.Background(), path, genesis.Validators.Ledger, newKeySet(), func(key string, line *Line) error {
 		empty = false
 		owner, _, _ := strings.Cut(strings.TrimPrefix(key, request.TimerPrefix), "/")
 		switch _, isRecord := ledger.RecordOf(line.Value); {
+		case isExported(key) && !rule.PaidCallsWait.In(genesis.Format):
+			return fmt.Errorf("%s shows that this is another ledger's export, which needs format %d: an earlier one could pay "+
+				"again what lost blocks have paid, so name no format in the plan", line.Key, rule.PaidCallsWait)
 		case strings.HasPrefix(key, ledger.UsedPrefix), strings.HasPrefix(key, ledger.AppliedPrefix):
 		case strings.HasPrefix(key, ledger.PortPrefix):
 			return ports.check(ledger.ImportedPort(key, line.Value))

@@ -24,6 +24,15 @@ func (l *Ledger) CutInFormat5(from Checkpoint, terms ledger.CutTerms) (*wire.Suc
 	return file, err
 }
 
+// CutInFormat7 is Cut by the release whose cuts put no call in doubt.
+func (l *Ledger) CutInFormat7(from Checkpoint) (*wire.Succession, error) {
+	file, err := l.cutWith(from, ledger.CutTerms{}, func(header *wire.Header) {
+		header.StateDigest[len(header.StateDigest)-1] = byte(rule.Ports)
+	})
+	l.Format = uint32(rule.Ports)
+	return file, err
+}
+
 // CutInFormat6 is Cut by the release whose cuts could claim to be whole, and whose ledgers opened by themselves.
 func (l *Ledger) CutInFormat6(from Checkpoint, terms ledger.CutTerms, whole bool) (*wire.Succession, error) {
 	file, err := l.cutWith(from, terms, func(header *wire.Header) {
