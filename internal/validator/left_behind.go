@@ -111,7 +111,7 @@ func (n *node) setAsideLost(aside string) error {
 }
 
 // setAsideFork moves all of a history that reaches a cut with another block than it has kept. Nothing shows where they part.
-// One that ends earlier is checked once the blocks in between have been copied.
+// One that ends earlier gives up the blocks from any fork that the cut names. The rest is checked once the gap has been copied.
 func (n *node) setAsideFork(cuts []anchor.Header) error {
 	encoded, err := archive.LastHeader(n.folder.path(archiveDir))
 	last, malformed := anchor.Decode(encoded)
@@ -124,10 +124,22 @@ func (n *node) setAsideFork(cuts []anchor.Header) error {
 			if last.Height+1 == cut.Height && !ledger.CutKeeps(cut.Header, running) {
 				return n.clear(asideName()+"-fork", archiveDir)
 			}
+			if cut.PartedAt() <= last.Height && last.Height+1 < cut.Height {
+				return n.setAsideFrom(cut.PartedAt())
+			}
 			break
 		}
 	}
 	return nil
+}
+
+func (n *node) setAsideFrom(height uint64) error {
+	aside := n.folder.path(archiveDir, asideName()+"-fork")
+	n.Log.Warn("setting aside history that may be of the fork which the ledger's cut has given up", "moved_to", aside)
+	return archive.SetAsideLost(n.folder.path(archiveDir), aside, func(encoded []byte) bool {
+		header, err := anchor.Decode(encoded)
+		return err != nil || header.Height >= height
+	})
 }
 
 // leaveEpoch moves the state last, so that it begins again after a crash.

@@ -10,7 +10,9 @@ Found by a tester of f8f3e02b. The code was the same in 356aa418.
 when the blocks in between have been copied. If either check fails, the archive is set aside and copied again. We did not set aside every
 archive that is unproved, because an observer may have the only copy of old history.
 
-**What is left.** An archive that ends below the cut is served until that gap has been filled, and for good if nobody has those blocks.
+One that ends below a cut which [names a fork](resume-skips-fork-before-cut.md) sets aside its blocks from there on at once.
+
+**What is left.** If the cut's drafter knew of no fork, an archive that ends below the cut is served until that gap has been filled, and for good if nobody has those blocks.
 History in storage is not set aside. Its blocks are anchored as they are read.
 
-**Tests.** `TestAnArchiveThatEndsBelowACutIsKeptOnlyIfItLeadsThere`, and the fault script of this name.
+**Tests.** `TestAnArchiveThatEndsBelowACutIsKeptOnlyIfItLeadsThere`, `TestAHistoryThatEndsBelowACutGivesUpTheForkThatTheCutNames`, and the fault script of this name.
