@@ -10,8 +10,8 @@ import (
 )
 
 // A ledger that has been put back makes other blocks at the same heights, and a cut may keep those. It says where that
-// fork began only if its drafter knew of it. But the fork was made after all the blocks that were lost, so a kept block that is later than a reader's lost one
-// is of the fork.
+// fork began only if its drafter knew of it. But the fork was made after all the blocks that were lost, so a kept block that
+// is later than a reader's lost one is of the fork.
 
 // resumingBeforeFork moves the place to resume of a reader whose last block had a time.
 func (s *sources) resumingBeforeFork(ctx context.Context, read time.Time, err error) error {

@@ -160,8 +160,8 @@ func (w Witness) audit(ctx context.Context, depth depth) (*Audit, error) {
 
 // unlessBehind fails if the books lack something, and come from a copy that has yet to reach the time of the ledger's block.
 func (a *Audit) unlessBehind(reached time.Time) (*Audit, error) {
-	lacks := a.lacksConfirms(a.Booked) ||
-		slices.ContainsFunc(a.Findings, func(f Finding) bool { return f.Kind == Split && f.Hold != nil && f.Hold.State == port.Unknown })
+	isMissing := func(f Finding) bool { return f.Kind == Split && f.Hold != nil && f.Hold.State == port.Unknown }
+	lacks := a.lacksConfirms(a.Booked) || slices.ContainsFunc(a.Findings, isMissing)
 	read := time.UnixMilli(a.at.GetTimeMs()).Truncate(time.Second)
 	if !lacks || reached.IsZero() || !reached.Before(read) {
 		return a, nil

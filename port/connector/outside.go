@@ -110,7 +110,7 @@ type Books struct {
 	LeftOut []string
 	// Notes are what an operator should know, although nothing is wrong with the books.
 	Notes []string
-	// Reached is the time of the system's latest record, if these books come from a copy that can fall behind, such as a chain's node.
+	// Reached is the time of the system's latest record, if these books are a copy's that can fall behind, as a chain's node can.
 	Reached time.Time
 }
 

@@ -46,8 +46,8 @@ func (w Witness) wholeOrders(ctx context.Context) (map[port.ID]*wire.OpenOrder, 
 	}
 }
 
-// compareHeld adds a finding for each hold that has other terms than its open order. That order would confirm it. A lost hold with
-// the very same terms does just what the order asks, and its own deal has been paid nothing.
+// compareHeld adds a finding for each hold that has other terms than its open order. That order would confirm it. A lost hold
+// with the very same terms does just what the order asks, and its own deal has been paid nothing.
 func (w Witness) compareHeld(ctx context.Context, audit *Audit, held []Hold) error {
 	held = slices.DeleteFunc(slices.Clone(held), func(h Hold) bool { return len(h.Terms) == 0 })
 	if len(held) == 0 {

@@ -17,7 +17,9 @@ import (
 // DraftCut returns the unsigned file of a cut after the last block. The terms' handovers are any that somebody has shown, in any
 // order. It fills in the rest from what has been rebuilt.
 // Parted is as in wire.Header.PartedAt, or zero.
-func (r *Rebuilt) DraftCut(terms ledger.CutTerms, seats map[int]*wire.Validator, parted uint64) (file *wire.Succession, err error) {
+func (r *Rebuilt) DraftCut(
+	terms ledger.CutTerms, seats map[int]*wire.Validator, parted uint64,
+) (file *wire.Succession, err error) {
 	var ending *wire.ValidatorSet
 	terms.Handovers, ending = r.lineage.longest(terms.Handovers)
 	terms.Next = slices.Clone(ending.Validators)
