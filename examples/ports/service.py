@@ -68,12 +68,14 @@ def hold(terms):
     return {"state": "held"}
 
 
-def carry(verb, id, terms):
+def carry(verb, id, terms, repair):
     known = db.execute("select state, terms, answer from holds where id = ?", (id,)).fetchone()
     if not known and verb == "confirm":
         return {"state": "unknown"}
     if not known:
         answer = hold(terms) if verb == "try" else {"state": "cancelled"}
+        if repair and answer["state"] == "busy":  # A repair has no other id, so this one stays unknown, and the try comes again.
+            return answer
     elif known[0] == "held" and verb != "try":
         terms = json.loads(known[1])
         move(terms["args"], held=-1, paid=int(verb == "confirm"))
@@ -84,12 +86,12 @@ def carry(verb, id, terms):
     return answer
 
 
-def serve(method, url, body):
+def serve(method, url, headers, body):
     match method, url.path:
         case "POST", "/try" | "/confirm" | "/cancel":
             order = json.loads(body)
             if order["place"] == place:  # Any other is for another service.
-                return carry(url.path[1:], order["id"], order["terms"])
+                return carry(url.path[1:], order["id"], order["terms"], "Calltree-Repair" in headers)
         case "GET", "/holds":
             rows = db.execute("select id, state from holds where id > ? order by id limit 10000", parse_qs(url.query)["after"])
             return {"holds": [{"id": id, "state": state} for id, state in rows]}
@@ -103,7 +105,7 @@ class Handler(BaseHTTPRequestHandler):
             return self.send_error(401)
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         with turn, db:
-            reply = serve(self.command, urlsplit(self.path), body)
+            reply = serve(self.command, urlsplit(self.path), self.headers, body)
         self.send_response_only(200 if reply else 404)
         self.end_headers()
         self.wfile.write(json.dumps(reply).encode())

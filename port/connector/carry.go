@@ -1,7 +1,6 @@
 package connector
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -61,7 +60,7 @@ type delivery struct {
 	*run
 	// began is the count of breaks before the call.
 	began uint64
-	again []byte
+	page  Page
 	mu    sync.Mutex
 	// answered is false for a try whose answer has been withheld.
 	answered map[orderKey]bool
@@ -69,7 +68,7 @@ type delivery struct {
 
 // deliver calls Carry, passes its answers on, and returns the orders that have none.
 func (r *run) deliver(ctx context.Context, page Page) (unanswered []port.Order, _ error) {
-	d := &delivery{run: r, began: r.breaks(), again: page.again, answered: make(map[orderKey]bool, len(page.Orders))}
+	d := &delivery{run: r, began: r.breaks(), page: page, answered: make(map[orderKey]bool, len(page.Orders))}
 	page.Early = func(answers []port.Answer) { d.passOn(ctx, answers) }
 	answers, err := r.Outside.Carry(ctx, page)
 	if errors.Is(err, ErrUnreachable) {
@@ -101,7 +100,7 @@ var errUnvouched = errors.New("no audit has reconciled since the outside system 
 func (d *delivery) passOn(ctx context.Context, answers []port.Answer) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	forDeal := func(a port.Answer) bool { return a.Verb == port.Try && !bytes.Equal(a.ID[:], d.again) }
+	forDeal := func(a port.Answer) bool { return a.Verb == port.Try && !d.answersRepair(a) }
 	tries := slices.DeleteFunc(slices.Clone(answers), func(a port.Answer) bool { return !forDeal(a) })
 	if covered, _ := d.assurance.covers(d.began); len(tries) == 0 || covered && d.breaks() == d.began {
 		d.send(ctx, answers)
@@ -121,6 +120,8 @@ func (d *delivery) passOn(ctx context.Context, answers []port.Answer) {
 	}
 }
 
+func (d *delivery) answersRepair(a port.Answer) bool { return d.page.IsRepair(port.Order{Verb: a.Verb, ID: a.ID}) }
+
 func (d *delivery) send(ctx context.Context, answers []port.Answer) {
 	var sound []port.Answer
 	for _, given := range answers {
@@ -129,6 +130,10 @@ func (d *delivery) send(ctx context.Context, answers []port.Answer) {
 			continue
 		}
 		d.answered[key] = true
+		if given.State == port.Busy && d.answersRepair(given) {
+			d.troubles.mention(ctx, "a repair waits", fmt.Errorf("try %v: %w", given.ID, errRepairIsBusy))
+			continue
+		}
 		answer, err := vet(given)
 		if err != nil {
 			d.troubles.mention(ctx, "an answer breaks the rules, and is not reported", fmt.Errorf("%v: %w", given.ID, err))

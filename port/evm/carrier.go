@@ -2,6 +2,7 @@ package evm
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,8 +57,9 @@ func (c *Connector) deliver(ctx context.Context, page connector.Page) error {
 	if err := c.Follow(ctx, receipt.GetHandovers()); err != nil {
 		return err
 	}
+	due, waits := c.withoutBusyRepair(ctx, page)
 	var sent []chain.Sent
-	err := c.rehearse(ctx, page.Orders, receipt, func(r rehearsal) error {
+	err := c.rehearse(ctx, due, receipt, func(r rehearsal) error {
 		if r.message.Input == nil {
 			return nil
 		}
@@ -71,7 +73,7 @@ func (c *Connector) deliver(ctx context.Context, page connector.Page) error {
 		_, lost := c.config.Carrier.Await(ctx, one)
 		err = errors.Join(err, lost)
 	}
-	return err
+	return cmp.Or(err, waits)
 }
 
 // rehearsal is what one transaction would do with some of a page, after the latest block.

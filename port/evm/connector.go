@@ -136,10 +136,10 @@ func (c *Connector) Carry(ctx context.Context, page connector.Page) (answers []p
 	return answers, cmp.Or(unreachable(errors.Join(undelivered, err)), starved)
 }
 
-// unreachable marks any failure, since the chain runs each order by itself and no order can fail its page.
+// unreachable marks any failure that is not an order's own, since the chain runs each by itself and none can fail its page.
 func unreachable(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, connector.ErrOwnFailure) {
+		return err
 	}
 	return fmt.Errorf("%w: %w", connector.ErrUnreachable, err)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -11,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"harbourline.example/calltree/internal/pgsetup"
-	"harbourline.example/calltree/port"
+	"harbourline.example/calltree/port/connector"
 	"harbourline.example/calltree/port/internal/reply"
 )
 
@@ -19,13 +20,36 @@ import (
 // setting ends every such wait: not one in the middle of a message, behind a pooler or on a Unix socket. So a page has two steps.
 // The first hands over the orders, and locks nothing. The second is one message, which runs them, commits, and only then sends
 // the replies. Those outlast the commit in a setting of the session, which the same message empties.
+//
+// The server sends each notice at once, and would wait for room to send it. So notices are off while the bank's code runs, which
+// includes its deferred triggers. Only the commit may warn, for heedNotice.
 const (
 	handOver = `declare calltree_carry cursor for
 		select set_config('calltree.replies', coalesce(json_agg(carried), '[]')::text, false) is null
 		from calltree_carry($1, $2, $3, $4, $5) carried`
-	runAndCommit = `move calltree_carry; commit; select current_setting('calltree.replies'); reset calltree.replies`
-	// repliesAt is the place of the select in that.
-	repliesAt = 2
+	hush   = `set local client_min_messages = error; `
+	run    = hush + `move calltree_carry; ` + hush + `set constraints all immediate; `
+	commit = `set local client_min_messages = warning; commit; select current_setting('calltree.replies'); reset calltree.replies`
+	// repliesFromEnd is the place of the select in that.
+	repliesFromEnd = 2
+
+	// refuseBusy undoes a page that has left a repair's id busy.
+	refuseBusy = `do $$ begin if exists (select from calltree_holds where id = '%v' and state = 'busy') then
+		raise 'a repair waits until calltree_try no longer answers busy'; end if; end $$; `
+	// makeBusy gives an id its row before the page runs, so that the bank's function is not called.
+	makeBusy = `select from calltree_port for update;
+		insert into calltree_holds (id, state, tried_at) values ('%v', 'busy', now()) on conflict do nothing; `
+)
+
+// manner is how a page is run.
+type manner int
+
+const (
+	plainly manner = iota
+	// carefully turns an error in one of the bank's functions into an answer.
+	carefully
+	// asBusy answers a page of one try without the bank's function.
+	asBusy
 )
 
 // carried is a row that calltree_carry returns.
@@ -36,7 +60,7 @@ type carried struct {
 	Page    int64
 }
 
-func (db *Database) carry(ctx context.Context, place []byte, orders []port.Order, carefully bool) ([]carried, error) {
+func (db *Database) carry(ctx context.Context, place []byte, page connector.Page, how manner) ([]carried, error) {
 	conn, err := db.pool.Acquire(ctx)
 	if err != nil {
 		return nil, err
@@ -44,7 +68,7 @@ func (db *Database) carry(ctx context.Context, place []byte, orders []port.Order
 	defer conn.Release()
 	found, warnings := db.watch.begin(), conn.Conn().PgConn().CustomData()
 	delete(warnings, unreplicated)
-	all, err := db.commitPage(ctx, conn.Conn(), place, orders, carefully)
+	all, err := db.commitPage(ctx, conn.Conn(), place, page, how)
 	if conn.Conn().PgConn().TxStatus() != 'I' {
 		_, _ = conn.Exec(ctx, "rollback") // If this fails, the pool drops the connection.
 	}
@@ -59,8 +83,9 @@ func (db *Database) carry(ctx context.Context, place []byte, orders []port.Order
 }
 
 func (db *Database) commitPage(
-	ctx context.Context, conn *pgx.Conn, place []byte, orders []port.Order, carefully bool,
+	ctx context.Context, conn *pgx.Conn, place []byte, page connector.Page, how manner,
 ) (all []carried, _ error) {
+	orders := page.Orders
 	verbs, ids, terms := make([]string, len(orders)), make([][16]byte, len(orders)), make([][]byte, len(orders))
 	for i, order := range orders {
 		verbs[i], ids[i], terms[i] = order.Verb.String(), order.ID, append([]byte{}, order.Terms...) // Nil would be null.
@@ -68,25 +93,35 @@ func (db *Database) commitPage(
 	types := []uint32{pgtype.ByteaOID, pgtype.TextArrayOID, pgtype.UUIDArrayOID, pgtype.ByteaArrayOID, pgtype.BoolOID}
 	var args pgx.ExtendedQueryBuilder
 	described := &pgconn.StatementDescription{ParamOIDs: types}
-	if err := args.Build(conn.TypeMap(), described, []any{place, verbs, ids, terms, carefully}); err != nil {
+	if err := args.Build(conn.TypeMap(), described, []any{place, verbs, ids, terms, how == carefully}); err != nil {
 		return nil, err
 	}
-	page := pgsetup.Transaction{SearchPath: db.searchPath, Statement: pgsetup.AbandonedAfter}
+	limits := pgsetup.Transaction{SearchPath: db.searchPath, Statement: pgsetup.AbandonedAfter}
 	if len(orders) == 1 { // It cannot be halved.
-		page.Statement = queryTimeout
+		limits.Statement = queryTimeout
 	}
 	var first pgconn.Batch
-	for _, sql := range page.Opening() {
+	for _, sql := range limits.Opening() {
 		first.ExecParams(sql, nil, nil, nil, nil)
 	}
 	first.ExecParams(handOver, args.ParamValues, types, args.ParamFormats, nil)
 	if err := conn.PgConn().ExecBatch(ctx, &first).Close(); err != nil {
 		return nil, err
 	}
-	results, err := conn.PgConn().Exec(ctx, runAndCommit).ReadAll()
+	results, err := conn.PgConn().Exec(ctx, secondStep(page, how)).ReadAll()
 	if err != nil {
 		return nil, err
 	}
-	err = json.Unmarshal(results[repliesAt].Rows[0][0], &all)
+	err = json.Unmarshal(results[len(results)-repliesFromEnd].Rows[0][0], &all)
 	return all, err
+}
+
+func secondStep(page connector.Page, how manner) string {
+	if at := slices.IndexFunc(page.Orders, page.IsRepair); at >= 0 {
+		return run + fmt.Sprintf(refuseBusy, page.Orders[at].ID) + commit
+	}
+	if how == asBusy {
+		return fmt.Sprintf(makeBusy, page.Orders[0].ID) + run + commit
+	}
+	return run + commit
 }

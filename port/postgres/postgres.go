@@ -94,18 +94,12 @@ func (db *Database) Place(ctx context.Context) ([]byte, error) {
 
 // PostgreSQL's codes for errors, and for classes of them.
 const (
-	badConnection  = "08"
 	readOnly       = "25006"
-	abandoned      = "25P03"
 	badCredentials = "28"
 	noDatabase     = "3D"
 	notAllowed     = "42501"
 	undefinedTable = "42P01"
-	diskFull       = "53100"
-	tooManyClients = "53300"
 	timedOut       = "57014"
-	shutDown       = "57P"
-	badSystem      = "58"
 )
 
 func hasCode(err error, prefixes ...string) bool {
@@ -113,12 +107,12 @@ func hasCode(err error, prefixes ...string) bool {
 	return ok && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(failure.Code, prefix) })
 }
 
-// isOutage reports whether a smaller page would fail too. Whatever else a server that answers says may be one order's doing, or
-// come of the page's size.
-func isOutage(err error) bool {
+// isRefusal reports whether the server has failed a statement, and goes on with the session. The error's code does not say whose
+// fault that is, since the bank's functions may raise any, such as that of a lost connection to a foreign table's server.
+func isRefusal(err error) bool {
 	_, unconnected := errors.AsType[*pgconn.ConnectError](err)
-	return err != nil && !hasCode(err, "") || unconnected ||
-		hasCode(err, badConnection, readOnly, abandoned, noDatabase, diskFull, tooManyClients, shutDown, badSystem)
+	failure, answered := errors.AsType[*pgconn.PgError](err)
+	return answered && !unconnected && cmp.Or(failure.SeverityUnlocalized, failure.Severity) == "ERROR"
 }
 
 func (db *Database) unreachable(err error) error {
@@ -136,17 +130,48 @@ func (db *Database) Carry(ctx context.Context, page connector.Page) ([]port.Answ
 	}
 	db.turn.Lock()
 	defer db.turn.Unlock()
-	rows, err := db.carry(ctx, place, page.Orders, false)
-	if err != nil && !isOutage(err) && !hasCode(err, timedOut) {
-		rows, err = db.carry(ctx, place, page.Orders, true)
+	rows, err := db.carry(ctx, place, page, plainly)
+	repairs := slices.ContainsFunc(page.Orders, page.IsRepair)
+	if isRefusal(err) && !hasCode(err, timedOut) && !repairs {
+		rows, err = db.carry(ctx, place, page, carefully)
 	}
 	switch {
 	case err == nil:
 		return answersIn(rows, page.Orders)
-	case isOutage(err) && ctx.Err() == nil:
+	case ctx.Err() != nil || hasCode(err, timedOut):
+		return nil, err
+	case !isRefusal(err):
 		return nil, db.unreachable(err)
 	}
-	return nil, err
+	if _, outage := db.carry(ctx, place, connector.Page{}, plainly); outage != nil { // So no order is at fault.
+		return nil, db.unreachable(outage)
+	}
+	if len(page.Orders) > 1 || repairs {
+		return nil, err
+	}
+	answers, unanswered := db.answerFailed(ctx, place, page)
+	return answers, errors.Join(fmt.Errorf("%v %v: %w", page.Orders[0].Verb, page.Orders[0].ID, err), unanswered)
+}
+
+// answerFailed answers a page of one order that fails even if it is run carefully, as one does that breaks a deferred constraint.
+func (db *Database) answerFailed(ctx context.Context, place []byte, page connector.Page) ([]port.Answer, error) {
+	order := page.Orders[0]
+	if order.Verb == port.Try {
+		rows, err := db.carry(ctx, place, page, asBusy)
+		if err != nil {
+			return nil, err
+		}
+		return answersIn(rows, page.Orders)
+	}
+	var held bool
+	err := pgx.BeginTxFunc(ctx, db.pool, db.opening("read only"), func(tx pgx.Tx) error {
+		const query = "select exists (select from calltree_holds where id = $1 and state = 'held')"
+		return tx.QueryRow(ctx, query, [16]byte(order.ID)).Scan(&held)
+	})
+	if err != nil || !held {
+		return nil, err
+	}
+	return []port.Answer{{ID: order.ID, Verb: order.Verb, State: port.Held}}, nil // That closes no order, and need not be final.
 }
 
 // answersIn also returns one of the errors that the bank's functions have raised.

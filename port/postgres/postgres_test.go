@@ -154,7 +154,8 @@ func aLockedRowHoldsUpNoOther(b *bank) {
 
 func aFailedCommitGivesNoAnswers(b *bank) {
 	b.run("create constraint trigger veto after update on accounts initially deferred for each row execute function keep_account()")
-	if err := b.expect("", order(port.Try, 1, pay("a", "b", 1))); err == nil || errors.Is(err, connector.ErrUnreachable) {
+	err := b.expect("", order(port.Try, 1, pay("a", "b", 1)), order(port.Try, 2, pay("a", "b", 1)))
+	if err == nil || errors.Is(err, connector.ErrUnreachable) {
 		b.t.Errorf("got %v, which would not have the page halved", err)
 	}
 }

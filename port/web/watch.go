@@ -68,7 +68,7 @@ func (s *Service) CheckRefusal(ctx context.Context) error {
 	}
 	other := append([]byte("not "), *s.place.Load()...)
 	order := port.Order{Verb: port.Cancel, ID: port.NewID(1<<64-1, 0)}
-	if answer, err := s.send(ctx, other, order); err == nil {
+	if answer, err := s.send(ctx, other, order, false); err == nil {
 		return fmt.Errorf("it has answered a cancel for the place %x with %v", other, answer.State)
 	}
 	return s.checkPlace(ctx)

@@ -104,7 +104,7 @@ func (s *Service) Carry(ctx context.Context, page connector.Page) ([]port.Answer
 		return nil, err
 	}
 	held := s.newestHold()
-	answers, failure := s.sendAll(ctx, s.inTurn(page.Orders))
+	answers, failure := s.sendAll(ctx, page)
 	var checks errgroup.Group
 	checks.Go(func() error { return s.checkPlace(ctx) })
 	isTry := func(a port.Answer) bool { return a.Verb == port.Try }
@@ -124,12 +124,12 @@ func (s *Service) Carry(ctx context.Context, page connector.Page) ([]port.Answer
 }
 
 // sendAll returns the answers, and one of the failures. It sends no order whose turn has not come within one request's time.
-func (s *Service) sendAll(ctx context.Context, orders []port.Order) (answers []port.Answer, failure error) {
+func (s *Service) sendAll(ctx context.Context, page connector.Page) (answers []port.Answer, failure error) {
 	var mu sync.Mutex
 	var requests errgroup.Group
 	requests.SetLimit(requestsAtOnce)
 	until := time.Now().Add(requestTimeout)
-	for _, order := range orders {
+	for _, order := range s.inTurn(page.Orders) {
 		requests.Go(func() error {
 			if !time.Now().Before(until) {
 				return nil
@@ -137,7 +137,7 @@ func (s *Service) sendAll(ctx context.Context, orders []port.Order) (answers []p
 			if err := s.standing(order.ID); err != nil {
 				return err
 			}
-			answer, err := s.send(ctx, *s.place.Load(), order)
+			answer, err := s.send(ctx, *s.place.Load(), order, page.IsRepair(order))
 			s.setBack(order.ID, err)
 			if err != nil {
 				return fmt.Errorf("%v: %w", order.ID, err)
@@ -152,7 +152,7 @@ func (s *Service) sendAll(ctx context.Context, orders []port.Order) (answers []p
 	return answers, failure
 }
 
-func (s *Service) send(ctx context.Context, place []byte, order port.Order) (port.Answer, error) {
+func (s *Service) send(ctx context.Context, place []byte, order port.Order, repairs bool) (port.Answer, error) {
 	if order.Verb == port.Instruct {
 		return reply.NoInstructions(order), nil
 	}
@@ -162,7 +162,11 @@ func (s *Service) send(ctx context.Context, place []byte, order port.Order) (por
 	}
 	var said reply.Reply
 	body := fmt.Appendf(nil, `{"id":"%v","place":"%x","terms":%s}`, order.ID, place, terms)
-	if err := s.request(ctx, s.base.JoinPath(order.Verb.String()), body, &said); err != nil {
+	header := http.Header{"Content-Type": {"application/json"}}
+	if repairs { // A service that does not know of this passes over a header, and might refuse a field of the body.
+		header.Set("Calltree-Repair", "true")
+	}
+	if err := s.request(ctx, s.base.JoinPath(order.Verb.String()), header, body, &said); err != nil {
 		return port.Answer{}, err
 	}
 	return said.To(order)
@@ -172,7 +176,7 @@ func (s *Service) send(ctx context.Context, place []byte, order port.Order) (por
 func (s *Service) get(ctx context.Context, to *url.URL, into any) error {
 	err := s.standing(port.ID{})
 	if err == nil {
-		err = s.request(ctx, to, nil, into)
+		err = s.request(ctx, to, http.Header{}, nil, into)
 		s.setBack(port.ID{}, err)
 	}
 	if refusal, ok := errors.AsType[*statusError](err); ok && refusal.passes() || errors.Is(err, errNoReply) {
@@ -184,16 +188,15 @@ func (s *Service) get(ctx context.Context, to *url.URL, into any) error {
 var errNoReply = errors.New("has had no reply")
 
 // request is a GET if it has no body. Its errors leave out the URL, which may hold a secret, and the body, which may repeat one.
-func (s *Service) request(ctx context.Context, to *url.URL, body []byte, into any) error {
+func (s *Service) request(ctx context.Context, to *url.URL, header http.Header, body []byte, into any) error {
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost
 	}
 	what := method + " " + path.Base(to.Path)
-	request := &http.Request{Method: method, URL: to, Header: http.Header{}}
+	request := &http.Request{Method: method, URL: to, Header: header}
 	if body != nil {
 		request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-		request.Header.Set("Content-Type", "application/json")
 	}
 	if s.token != "" {
 		request.Header.Set("Authorization", "Bearer "+s.token)

@@ -66,11 +66,12 @@ func Failed(err error) bool {
 	return refused && (refusal.Code == revertCode || failedRun.MatchString(refusal.Message))
 }
 
-// Reverted reports whether a contract reverted with a Solidity error, whose signature is written like "NotDue()".
-func Reverted(err error, signature string) bool {
+// Reverted reports whether a contract reverted with a Solidity error, whose signature is written like "NotDue()". Any
+// arguments must be the error's first.
+func Reverted(err error, signature string, args ...any) bool {
 	refusal, refused := errors.AsType[*Error](err)
 	var data Data
-	return refused && json.Unmarshal(refusal.Data, &data) == nil && bytes.HasPrefix(data, Input(signature))
+	return refused && json.Unmarshal(refusal.Data, &data) == nil && bytes.HasPrefix(data, Input(signature, args...))
 }
 
 // Ask makes one request, and decodes its result unless that is nil.
