@@ -199,10 +199,11 @@ system that is down. Every few seconds it compares their books, and has the port
 		}
 		defer s.keepUp(ctx)()
 		witness, err := choice.witness(ctx, s, args[0], member)
-		if awaitsAcceptance(err) {
-			fmt.Fprintf(s.notes, "Waiting until the cut has been accepted: %v\n", err)
-		}
-		for ; awaitsAcceptance(err); witness, err = choice.witness(ctx, s, args[0], member) {
+		for said := ""; awaited(err) != ""; witness, err = choice.witness(ctx, s, args[0], member) {
+			if what := awaited(err); what != said {
+				said = what
+				fmt.Fprintf(s.notes, "Waiting until %s: %v\n", what, err)
+			}
 			select {
 			case <-time.After(time.Second):
 			case <-ctx.Done():
@@ -219,7 +220,13 @@ system that is down. Every few seconds it compares their books, and has the port
 	return command
 }
 
-func awaitsAcceptance(err error) bool {
-	failure, ok := errors.AsType[*client.Error](err)
-	return ok && failure.Code == client.CodeUnacceptedCut
+// awaited says what a connector waits for after a failure to start. It is empty if waiting would not help.
+func awaited(err error) string {
+	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodeUnacceptedCut {
+		return "the cut has been accepted"
+	}
+	if errors.Is(err, connector.ErrUnreachable) {
+		return "the outside system is up"
+	}
+	return ""
 }

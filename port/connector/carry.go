@@ -120,7 +120,9 @@ func (d *delivery) passOn(ctx context.Context, answers []port.Answer) {
 	}
 }
 
-func (d *delivery) answersRepair(a port.Answer) bool { return d.page.IsRepair(port.Order{Verb: a.Verb, ID: a.ID}) }
+func (d *delivery) answersRepair(a port.Answer) bool {
+	return d.page.IsRepair(port.Order{Verb: a.Verb, ID: a.ID})
+}
 
 func (d *delivery) send(ctx context.Context, answers []port.Answer) {
 	var sound []port.Answer

@@ -15,11 +15,11 @@ import (
 const (
 	// A witness audits this often, and at once if the outside system comes back or the port stops.
 	reviewEvery = 3 * time.Second
-	// It rests this many times as long as an audit has taken, if that is longer.
+	// It rests this many times as long as the quicker of its last two audits, if that is longer. One alone may have met a pause.
 	reviewRest = 10
-	// reviewAgain follows an audit that has failed.
+	// reviewAgain follows an audit that has failed. One that was slow to fail is followed by as long again, up to reviewEvery.
 	reviewAgain = 500 * time.Millisecond
-	// reviewTimeout is for books that must be read from the first id.
+	// reviewTimeout is for books that must be read from the first id. It doubles whenever it has not been enough.
 	reviewTimeout = 10 * time.Minute
 )
 
@@ -27,10 +27,11 @@ const (
 func (r *run) review(ctx context.Context) {
 	var noted []string
 	var known doubt
-	depth := wary
+	var lastReading time.Duration
+	depth, timeout := wary, reviewTimeout
 	for ctx.Err() == nil {
 		began, breaks := time.Now(), r.breaks()
-		reviewing, cancel := context.WithTimeout(ctx, reviewTimeout)
+		reviewing, cancel := context.WithTimeout(ctx, timeout)
 		audit, err := r.audit(reviewing, depth)
 		if err == nil && isBeingAccounted(audit.Status) && len(audit.Findings) > 0 { // Only a thorough one names deals.
 			audit, err = r.audit(reviewing, thorough)
@@ -38,11 +39,15 @@ func (r *run) review(ctx context.Context) {
 		if errors.Is(err, ErrOtherPlace) {
 			audit, err = r.displaced(reviewing, err)
 		}
+		if reviewing.Err() != nil {
+			timeout *= 2
+		}
 		cancel()
 		r.troubles.note(ctx, auditing, err)
-		rest := max(reviewAgain, 2*time.Since(began))
+		took := time.Since(began)
+		rest := max(reviewAgain, took+min(took, reviewEvery))
 		if err == nil {
-			rest = max(reviewEvery, reviewRest*audit.reading)
+			rest, lastReading = max(reviewEvery, reviewRest*min(audit.reading, lastReading)), audit.reading
 			if len(audit.Findings) == 0 {
 				depth = routine
 			}

@@ -91,11 +91,19 @@ func (c *Connector) rehearse(ctx context.Context, due []port.Order, receipt *wir
 		return err
 	}
 	head, err := c.config.Node.Block(ctx, chain.Latest)
-	for err == nil && slices.Contains(skip, 0) {
+	var tooDear error
+	for gas := min(uint64(head.GasLimit), chain.MostGas); err == nil && slices.Contains(skip, 0); {
 		var next rehearsal
-		if next, err = c.rehearseOne(ctx, receipt, all, skip, min(uint64(head.GasLimit), chain.MostGas)); err == nil {
+		before := slices.Clone(skip)
+		if next, err = c.rehearseOne(ctx, receipt, all, skip, gas); err == nil {
 			err = use(next)
 		}
+		if chain.PassesFeeCap(err) { // Each of several smaller transactions may be within it.
+			gas, skip, tooDear, err = next.message.Gas-next.message.Gas/4, before, err, nil
+		}
+	}
+	if err != nil {
+		err = errors.Join(err, tooDear)
 	}
 	if chain.Reverted(err, "OtherEpoch()") {
 		return errors.New("the page is not of the epoch that the chain follows, which is usual just after a handover")

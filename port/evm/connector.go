@@ -73,17 +73,21 @@ type Connector struct {
 	relieving atomic.Int64
 }
 
-// Open returns a connector, once it has seen that the node has the port's contract.
+// Open returns a connector, once it has seen that the node has the port's contract. Its error is connector.ErrUnreachable if the
+// node is down, or has yet to catch up with its chain.
 func Open(ctx context.Context, config Config) (*Connector, error) {
 	c := &Connector{config: config, final: finalBlocks{Finality: config.Final, node: config.Node}}
 	err := config.Check(ctx)
 	if err == nil {
 		c.timing, err = Time(ctx, config.Node, config.Final)
 	}
-	if err != nil {
-		return nil, err
+	switch {
+	case err == nil:
+		return c, nil
+	case chain.IsDown(err), !errors.Is(err, connector.ErrOtherPlace) && config.Node.IsSyncing(ctx):
+		return nil, unreachable(err)
 	}
-	return c, nil
+	return nil, err
 }
 
 // Place implements connector.Outside.

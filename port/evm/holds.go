@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
-	"sync"
 
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/port/connector"
@@ -18,6 +16,7 @@ const (
 	// Events are read from firstSpan blocks at once, and then from more while there are few.
 	firstSpan, longestSpan = 4, 10_000
 	manyEvents             = 5000
+	calmRequests           = 16
 	// mostLateIDs is how many ids beyond an audit's last are read one by one, before the events are read instead.
 	mostLateIDs = 100_000
 )
@@ -42,26 +41,19 @@ func (s snapshot) holds(
 	return func(yield func(connector.Hold, error) bool) {
 		born, err := s.Word(ctx, "born()")
 		first := max(since, chain.Quantity(born.Uint64()))
-		for end, span := s.block+1, chain.Quantity(firstSpan); err == nil && end > first; {
-			span = min(span, longestSpan, end-first)
+		for back := walkFrom(s.block); err == nil && back.end > first; {
 			var placed []connector.Hold
 			var states snapshot
-			states, err = statesOf(ctx)
+			if placed, err = back.next(ctx, s.View, first); err == nil {
+				states, err = statesOf(ctx)
+			}
 			if err == nil {
-				placed, err = states.placed(ctx, end-span, end-1)
+				placed, err = states.withStates(ctx, placed)
 			}
-			if _, refused := errors.AsType[*chain.Error](err); refused && span > 1 {
-				span, err = span/2, nil // Nodes limit the blocks or the events of one request.
-				continue
-			}
-			for _, hold := range placed {
-				if !yield(hold, nil) {
+			for i := 0; err == nil && i < len(placed); i++ {
+				if !yield(placed[i], nil) {
 					return
 				}
-			}
-			end -= span
-			if len(placed) < manyEvents {
-				span *= 2
 			}
 		}
 		if err != nil {
@@ -70,9 +62,24 @@ func (s snapshot) holds(
 	}
 }
 
-// placed returns the holds that some blocks placed.
-func (s snapshot) placed(ctx context.Context, first, last chain.Quantity) ([]connector.Hold, error) {
-	events, err := s.Node.Events(ctx, s.Contract, "Held(bytes16,bytes)", first, last)
+// walk reads the events of ever older blocks, which needs no block's state.
+type walk struct {
+	// The blocks below end are still to be read, and the next request is for span of them.
+	end, span chain.Quantity
+	// calm counts the requests until the span may grow again, after a node has refused one.
+	calm int
+}
+
+func walkFrom(block chain.Quantity) walk { return walk{end: block + 1, span: firstSpan} }
+
+// next returns the holds that the next few blocks placed, with no states. It goes no further than a block that is below end.
+func (w *walk) next(ctx context.Context, contract chain.View, first chain.Quantity) ([]connector.Hold, error) {
+	span := min(w.span, longestSpan, w.end-first)
+	events, err := contract.Node.Events(ctx, contract.Contract, "Held(bytes16,bytes)", w.end-span, w.end-1)
+	if _, refused := errors.AsType[*chain.Error](err); refused && span > 1 {
+		w.span, w.calm = span/2, calmRequests // Nodes limit the blocks or the events of one request.
+		return w.next(ctx, contract, first)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +90,11 @@ func (s snapshot) placed(ctx context.Context, first, last chain.Quantity) ([]con
 		}
 		holds[i].ID = port.ID(event)
 	}
-	return s.withStates(ctx, holds)
+	w.end, w.span, w.calm = w.end-span, span, w.calm-1
+	if len(holds) < manyEvents && w.calm < 0 {
+		w.span *= 2
+	}
+	return holds, nil
 }
 
 func (s snapshot) withStates(ctx context.Context, holds []connector.Hold) ([]connector.Hold, error) {
@@ -177,48 +188,4 @@ func (s snapshot) runningTally(ctx context.Context, through port.ID) (_ port.Tal
 		}
 	}
 	return tally, true, err
-}
-
-// openHolds finds the holds that have not ended. The contract says how many there are, so it reads events only until it has them
-// all, and it remembers them, so that an old one is not looked for twice.
-type openHolds struct {
-	mu   sync.Mutex
-	last []connector.Hold
-}
-
-func (o *openHolds) in(ctx context.Context, s snapshot) ([]connector.Hold, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	count, err := s.Word(ctx, "open()")
-	if err != nil {
-		return nil, err
-	}
-	known, err := s.withStates(ctx, o.last)
-	if err != nil {
-		return nil, err
-	}
-	found := map[port.ID]connector.Hold{}
-	note := func(holds ...connector.Hold) (complete bool) {
-		for _, hold := range holds {
-			if hold.State == port.Held {
-				found[hold.ID] = hold
-			}
-		}
-		return uint64(len(found)) == count.Uint64()
-	}
-	if !note(known...) {
-		for hold, err := range s.holds(ctx, 0, s.itself) {
-			if err != nil {
-				return nil, err
-			}
-			if note(hold) {
-				break
-			}
-		}
-	}
-	if !note() {
-		return nil, fmt.Errorf("the port has %d open holds, and the node has the events of only %d", count.Uint64(), len(found))
-	}
-	o.last = slices.SortedFunc(maps.Values(found), func(a, b connector.Hold) int { return a.ID.Compare(b.ID) })
-	return slices.Clone(o.last), nil
 }

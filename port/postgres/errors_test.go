@@ -17,6 +17,7 @@ func TestOutsideTroublesInTheBanksCode(t *testing.T) {
 	for name, test := range map[string]func(*bank){
 		"repair": aRepairOutlastsWhatWouldBeBusy, "codes": noCodeOfAFunctionsErrorIsAnOutage,
 		"deferred": aDeferredErrorIsAnswered, "notices": aPageSendsNoNotices,
+		"info": aTransactionSendsFewMessages, "slow": aSlowDatabaseGetsShortTransactions,
 	} {
 		t.Run(name, func(t *testing.T) { test(newBank(t, s)) })
 	}
@@ -85,5 +86,34 @@ func aPageSendsNoNotices(b *bank) {
 	for i, when := range []string{"immediate", "deferred"} {
 		b.trigger(when, "assert current_setting('client_min_messages') = 'error', 'notices are sent'")
 		b.carry("held", order(port.Try, uint64(1+i), pay("c", "d", 1)))
+	}
+}
+
+// largestTransaction carries a page of tries, and returns the most that one transaction has had.
+func (b *bank) largestTransaction(tries uint64) (largest int) {
+	b.run("update accounts set balance = 1000 where name = 'c'")
+	var page connector.Page
+	for count := range tries {
+		page.Orders = append(page.Orders, order(port.Try, 1+count, pay("c", "d", 1)))
+	}
+	if answers := must(b.Carry(b.t.Context(), page)); len(answers) != len(page.Orders) {
+		b.t.Errorf("%d of %d tries have answers", len(answers), tries)
+	}
+	const query = "select max(n) from (select count(*) from calltree_holds group by tried_at) as transactions (n)"
+	must(0, b.own.QueryRow(b.t.Context(), query).Scan(&largest))
+	return largest
+}
+
+func aTransactionSendsFewMessages(b *bank) {
+	b.trigger("immediate", "raise info 'one'; raise info 'two'")
+	if largest := b.largestTransaction(300); largest > 32 {
+		b.t.Errorf("a transaction has had %d orders", largest)
+	}
+}
+
+func aSlowDatabaseGetsShortTransactions(b *bank) {
+	b.trigger("immediate", "perform pg_sleep(0.03)")
+	if largest := b.largestTransaction(120); largest > 33 {
+		b.t.Errorf("a transaction has had %d orders", largest)
 	}
 }

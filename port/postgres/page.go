@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -27,18 +28,20 @@ const (
 	handOver = `declare calltree_carry cursor for
 		select set_config('calltree.replies', coalesce(json_agg(carried), '[]')::text, false) is null
 		from calltree_carry($1, $2, $3, $4, $5) carried`
+	clock  = `select extract(epoch from clock_timestamp()); `
+	lock   = `select from calltree_port for update; ` + clock
 	hush   = `set local client_min_messages = error; `
 	run    = hush + `move calltree_carry; ` + hush + `set constraints all immediate; `
-	commit = `set local client_min_messages = warning; commit; select current_setting('calltree.replies'); reset calltree.replies`
-	// repliesFromEnd is the place of the select in that.
-	repliesFromEnd = 2
+	commit = clock + `set local client_min_messages = warning; commit;
+		select current_setting('calltree.replies'); reset calltree.replies`
+	// These are the places of the two clocks and of the replies in the results, the last two counted from the end.
+	beganAt, endedBefore, repliesBefore = 1, 5, 2
 
 	// refuseBusy undoes a page that has left a repair's id busy.
 	refuseBusy = `do $$ begin if exists (select from calltree_holds where id = '%v' and state = 'busy') then
 		raise 'a repair waits until calltree_try no longer answers busy'; end if; end $$; `
 	// makeBusy gives an id its row before the page runs, so that the bank's function is not called.
-	makeBusy = `select from calltree_port for update;
-		insert into calltree_holds (id, state, tried_at) values ('%v', 'busy', now()) on conflict do nothing; `
+	makeBusy = `insert into calltree_holds (id, state, tried_at) values ('%v', 'busy', now()) on conflict do nothing; `
 )
 
 // manner is how a page is run.
@@ -68,7 +71,10 @@ func (db *Database) carry(ctx context.Context, place []byte, page connector.Page
 	defer conn.Release()
 	found, warnings := db.watch.begin(), conn.Conn().PgConn().CustomData()
 	delete(warnings, unreplicated)
+	delete(warnings, noticed)
 	all, err := db.commitPage(ctx, conn.Conn(), place, page, how)
+	notices, _ := warnings[noticed].(int)
+	db.spent.notices = max(db.spent.notices, notices)
 	if conn.Conn().PgConn().TxStatus() != 'I' {
 		_, _ = conn.Exec(ctx, "rollback") // If this fails, the pool drops the connection.
 	}
@@ -112,16 +118,21 @@ func (db *Database) commitPage(
 	if err != nil {
 		return nil, err
 	}
-	err = json.Unmarshal(results[len(results)-repliesFromEnd].Rows[0][0], &all)
+	var began, ended float64
+	err = errors.Join(
+		json.Unmarshal(results[beganAt].Rows[0][0], &began),
+		json.Unmarshal(results[len(results)-endedBefore].Rows[0][0], &ended),
+		json.Unmarshal(results[len(results)-repliesBefore].Rows[0][0], &all))
+	db.spent.running = max(db.spent.running, time.Duration((ended-began)*float64(time.Second)))
 	return all, err
 }
 
 func secondStep(page connector.Page, how manner) string {
 	if at := slices.IndexFunc(page.Orders, page.IsRepair); at >= 0 {
-		return run + fmt.Sprintf(refuseBusy, page.Orders[at].ID) + commit
+		return lock + run + fmt.Sprintf(refuseBusy, page.Orders[at].ID) + commit
 	}
 	if how == asBusy {
-		return fmt.Sprintf(makeBusy, page.Orders[0].ID) + run + commit
+		return lock + fmt.Sprintf(makeBusy, page.Orders[0].ID) + run + commit
 	}
-	return run + commit
+	return lock + run + commit
 }

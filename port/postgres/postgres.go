@@ -10,8 +10,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -29,8 +29,11 @@ type Database struct {
 	searchPath string
 	// place is the first that was read. Every page names it, in case the address comes to lead to another database.
 	place atomic.Pointer[[]byte]
-	// turn is held for each page. They would take turns anyway, but would fail each other under a stricter isolation level.
-	turn  sync.Mutex
+	// turn has the stride while no transaction of a page runs. They would take turns anyway, but would fail each other under a
+	// stricter isolation level.
+	turn chan stride
+	// spent is the most that one transaction of the present turn has taken. It belongs to whoever has the turn.
+	spent cost
 	watch watch
 }
 
@@ -49,8 +52,9 @@ func Open(address string) (*Database, error) {
 	}
 	config.PingTimeout = cmp.Or(config.PingTimeout, pgsetup.PingTimeout)
 	pgsetup.Prepare(config.ConnConfig)
+	db := &Database{searchPath: config.ConnConfig.RuntimeParams["search_path"], turn: make(chan stride, 1)}
+	db.turn <- firstOrders
 	config.ConnConfig.OnNotice = heedNotice
-	db := &Database{searchPath: config.ConnConfig.RuntimeParams["search_path"]}
 	delete(config.ConnConfig.RuntimeParams, "search_path")
 	db.pool, err = pgxpool.NewWithConfig(context.Background(), config)
 	return db, err
@@ -67,7 +71,7 @@ func (db *Database) Close() { db.pool.Close() }
 // Pace implements connector.Outside. One page is listed while another is carried. A page is kept short because it holds its rows'
 // locks to its end, and because each change to a row is slower than the one before it in the same transaction.
 func (db *Database) Pace() connector.Pace {
-	return connector.Pace{PageOrders: 1000, Pages: 2, Timeout: queryTimeout}
+	return connector.Pace{PageOrders: pageOrders, Pages: 2, Timeout: queryTimeout}
 }
 
 // Place implements connector.Outside.
@@ -122,14 +126,42 @@ func (db *Database) unreachable(err error) error {
 	return fmt.Errorf("%w: %w", connector.ErrUnreachable, err)
 }
 
-// Carry implements connector.Outside, with one transaction for the page.
-func (db *Database) Carry(ctx context.Context, page connector.Page) ([]port.Answer, error) {
+// Carry implements connector.Outside. It leaves the orders for which its time would be too short.
+func (db *Database) Carry(ctx context.Context, page connector.Page) (answers []port.Answer, failure error) {
 	place, err := db.Place(ctx)
 	if err != nil {
 		return nil, err
 	}
-	db.turn.Lock()
-	defer db.turn.Unlock()
+	for rest := page.Orders; len(rest) > 0; {
+		var next stride
+		select {
+		case next = <-db.turn:
+		case <-ctx.Done():
+			return answers, ctx.Err()
+		}
+		if deadline, limited := ctx.Deadline(); limited && len(answers) > 0 && time.Until(deadline) < pgsetup.AbandonedAfter {
+			db.turn <- next
+			break
+		}
+		size := min(int(next), len(rest))
+		page.Orders, rest = rest[:size], rest[size:]
+		db.spent = cost{}
+		some, err := db.carrySome(ctx, place, page)
+		db.spent.timedOut = hasCode(err, timedOut)
+		db.turn <- next.after(size, db.spent)
+		answers, failure = append(answers, some...), cmp.Or(err, failure)
+		if len(some) < size {
+			break
+		}
+		if page.Early != nil && len(rest) > 0 {
+			page.Early(some)
+		}
+	}
+	return answers, failure
+}
+
+// carrySome carries as many orders as one transaction may have.
+func (db *Database) carrySome(ctx context.Context, place []byte, page connector.Page) ([]port.Answer, error) {
 	rows, err := db.carry(ctx, place, page, plainly)
 	repairs := slices.ContainsFunc(page.Orders, page.IsRepair)
 	if isRefusal(err) && !hasCode(err, timedOut) && !repairs {

@@ -46,12 +46,15 @@ func (db *Database) Breaks() uint64 {
 	return db.watch.breaks
 }
 
-// unreplicated is the key, in a connection's data, of the warning that its last commit has not waited for the standby.
-const unreplicated = "unreplicated"
+// These are keys in a connection's data, of the warning that its last commit has not waited for the standby, and of the count of
+// its page's notices.
+const unreplicated, noticed = "unreplicated", "noticed"
 
 // heedNotice catches a commit whose wait for a synchronous standby is cancelled. PostgreSQL calls that a success, with a warning.
 // The warning has no code of its own, and its text depends on the server's language.
 func heedNotice(conn *pgconn.PgConn, notice *pgconn.Notice) {
+	count, _ := conn.CustomData()[noticed].(int)
+	conn.CustomData()[noticed] = count + 1
 	if notice.Routine == "SyncRepWaitForLSN" {
 		conn.CustomData()[unreplicated] = notice.Message
 	}

@@ -5,11 +5,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/port/connector"
 	"harbourline.example/calltree/port/internal/reply"
 )
+
+// pagePatience is how long a page of the listing is asked for again. A service that is down for longer may come back with other
+// books, so its listing begins again.
+const pagePatience = 5 * time.Second
 
 // Books implements connector.Outside, by reading the service's whole listing.
 func (s *Service) Books(ctx context.Context, inquiry connector.Inquiry) (connector.Books, error) {
@@ -43,7 +48,7 @@ func (s *Service) holdsAfter(ctx context.Context, after port.ID) (holds []connec
 			Terms json.RawMessage `json:"terms"`
 		} `json:"holds"`
 	}
-	if err := s.get(ctx, to, &said); err != nil {
+	if err := s.get(ctx, to, pagePatience, &said); err != nil {
 		return nil, err
 	}
 	if said.Holds == nil {

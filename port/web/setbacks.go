@@ -1,58 +1,17 @@
 package web
 
 import (
-	"errors"
-	"fmt"
-	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"harbourline.example/calltree/port"
+	"harbourline.example/calltree/port/internal/endpoint"
 )
-
-// longestWait bounds what Retry-After can ask for, so that a mistake does not strand an order.
-const longestWait = 5 * time.Minute
-
-// statusError is a reply that is no answer.
-type statusError struct {
-	what   string
-	status int
-	// notBefore is from Retry-After, if that was given.
-	notBefore time.Time
-}
-
-func (e *statusError) Error() string {
-	return fmt.Sprintf("%s has status %d, and only 200 is an answer", e.what, e.status)
-}
-
-// passes reports whether the status is one that a service gives while it is down or overloaded.
-func (e *statusError) passes() bool {
-	return slices.Contains([]int{
-		http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
-	}, e.status)
-}
-
-func retryAfter(header string) time.Time {
-	var wait time.Duration
-	if seconds, err := strconv.ParseUint(header, 10, 32); err == nil {
-		wait = time.Duration(seconds) * time.Second
-	} else if date, err := http.ParseTime(header); err == nil {
-		wait = time.Until(date)
-	}
-	return time.Now().Add(min(wait, longestWait))
-}
 
 // setback is the last failure of an id, until that has an answer.
 type setback struct {
 	at  time.Time
 	err error
-}
-
-// stands reports whether the service has asked to be left alone for longer.
-func (b setback) stands() bool {
-	refusal, ok := errors.AsType[*statusError](b.err)
-	return ok && time.Now().Before(refusal.notBefore)
 }
 
 // setBack takes the result of a request. The zero id stands for the service as a whole.
@@ -69,7 +28,7 @@ func (s *Service) setBack(id port.ID, err error) {
 func (s *Service) standing(id port.ID) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if b := s.setbacks[id]; b.stands() {
+	if b := s.setbacks[id]; endpoint.Wait(b.err) > 0 {
 		return b.err
 	}
 	return nil

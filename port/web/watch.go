@@ -7,6 +7,7 @@ import (
 
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/port/connector"
+	"harbourline.example/calltree/port/internal/endpoint"
 )
 
 // A URL may come to lead to another service, or to a copy that has lost commits, and no request need fail for that.
@@ -17,11 +18,13 @@ func (s *Service) checkPlace(ctx context.Context) error {
 	if first := s.place.Load(); err == nil && !bytes.Equal(found, *first) {
 		err = fmt.Errorf(`%w: it had the place "%x", and now says "%x"`, connector.ErrOtherPlace, *first, found)
 	}
-	if err != nil {
-		s.breaks.Add(1)
-		return fmt.Errorf("%w: %w", connector.ErrUnreachable, err)
+	if err == nil {
+		return nil
 	}
-	return nil
+	if !endpoint.IsLimit(err) {
+		s.breaks.Add(1)
+	}
+	return fmt.Errorf("%w: %w", connector.ErrUnreachable, err)
 }
 
 // Breaks implements connector.Watched.

@@ -86,7 +86,7 @@ func (s *Service) Place(ctx context.Context) ([]byte, error) {
 	var said struct {
 		Place string `json:"place"`
 	}
-	if err := s.get(ctx, s.base.JoinPath("place"), &said); err != nil {
+	if err := s.get(ctx, s.base.JoinPath("place"), 0, &said); err != nil {
 		return nil, err
 	}
 	place, err := hex.DecodeString(said.Place)
@@ -172,20 +172,21 @@ func (s *Service) send(ctx context.Context, place []byte, order port.Order, repa
 	return said.To(order)
 }
 
-// get asks about the service as a whole, which is unreachable if that meets silence or a status that may pass.
-func (s *Service) get(ctx context.Context, to *url.URL, into any) error {
-	err := s.standing(port.ID{})
-	if err == nil {
-		err = s.request(ctx, to, http.Header{}, nil, into)
-		s.setBack(port.ID{}, err)
-	}
-	if refusal, ok := errors.AsType[*statusError](err); ok && refusal.passes() || errors.Is(err, errNoReply) {
+// get asks about the service as a whole, which is unreachable if a failure that may pass outlasts some patience.
+func (s *Service) get(ctx context.Context, to *url.URL, patience time.Duration, into any) error {
+	err := endpoint.Persist(ctx, patience, func() error {
+		err := s.standing(port.ID{})
+		if err == nil {
+			err = s.request(ctx, to, http.Header{}, nil, into)
+			s.setBack(port.ID{}, err)
+		}
+		return err
+	})
+	if endpoint.Passes(err) {
 		return fmt.Errorf("%w: %w", connector.ErrUnreachable, err)
 	}
 	return err
 }
-
-var errNoReply = errors.New("has had no reply")
 
 // request is a GET if it has no body. Its errors leave out the URL, which may hold a secret, and the body, which may repeat one.
 func (s *Service) request(ctx context.Context, to *url.URL, header http.Header, body []byte, into any) error {
@@ -201,14 +202,17 @@ func (s *Service) request(ctx context.Context, to *url.URL, header http.Header, 
 	if s.token != "" {
 		request.Header.Set("Authorization", "Bearer "+s.token)
 	}
-	response, err := s.client.Do(request.WithContext(ctx))
+	response, err := endpoint.Do(s.client, request.WithContext(ctx))
 	if err != nil {
-		return fmt.Errorf("%s %w: %w", what, errNoReply, errors.Unwrap(err))
+		return fmt.Errorf("%s: %w", what, err)
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, replyBytes))
 	if response.StatusCode != http.StatusOK {
-		return &statusError{what, response.StatusCode, retryAfter(response.Header.Get("Retry-After"))}
+		return fmt.Errorf("%s: %w", what, endpoint.Refusal(response))
+	}
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); err != nil && !tooLarge {
+		return fmt.Errorf("%s: %w: %w", what, endpoint.ErrNoReply, err)
 	}
 	if err := cmp.Or(err, json.Unmarshal(text, into)); err != nil {
 		return fmt.Errorf("reading the reply to %s: %w", what, err)

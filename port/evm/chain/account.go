@@ -23,6 +23,9 @@ const (
 	Poll = 50 * time.Millisecond
 	// patientBlocks is how many blocks may pass an account's next transaction over before it is taken for lost.
 	patientBlocks = 4
+	// A chain may make no block until it has a transaction. So while there is none, transactions are sent again after quietTime,
+	// and are given up if the node still lacks the first after patientBlocks times that.
+	quietTime = 2 * time.Second
 	// receiptLag is how long a node may take to index a block's receipts.
 	receiptLag = 30 * time.Second
 	// mostRaises bounds how often the price of gas is doubled.
@@ -50,6 +53,9 @@ type Account struct {
 	// signed has those of them that this Account made, which it last sent after a block.
 	signed    map[uint64]Data
 	sentAfter Quantity
+	// sentAt is when that was, and quiet counts the times that they have been sent again with no new block.
+	sentAt time.Time
+	quiet  int
 	// The nonces below contested may have lost transactions, which the price must be raised to replace.
 	contested uint64
 	raises    int
@@ -158,16 +164,16 @@ func (a *Account) offer(ctx context.Context, m Message, head Block) (Sent, error
 
 // Await waits until a transaction is in a block, and fails if it reverted there.
 func (a *Account) Await(ctx context.Context, sent Sent) (Mined, error) {
-	for seen := uint64(0); ; {
+	for seen, looked := uint64(0), time.Now(); ; {
 		height, err := a.node.quantity(ctx, "eth_blockNumber")
 		if err != nil {
 			return Mined{}, err
 		}
-		if height != seen {
+		if height != seen || time.Since(looked) >= quietTime/2 {
 			if mined, ended, err := a.look(ctx, sent); ended || err != nil {
 				return mined, err
 			}
-			seen = height
+			seen, looked = height, time.Now()
 		}
 		select {
 		case <-ctx.Done():
@@ -222,9 +228,12 @@ func (a *Account) catchUp(ctx context.Context) (head Block, err error) {
 	if mined != a.mined || mined >= a.next || a.since == 0 {
 		a.since = head.Number
 	}
-	if undone := mined < a.mined; undone || head.Number >= a.since+patientBlocks {
+	if head.Number != a.sentAfter || mined >= a.next {
+		a.sentAt, a.quiet = time.Now(), 0
+	}
+	if undone := mined < a.mined; undone || head.Number >= a.since+patientBlocks || a.isMissing(ctx, mined) {
 		a.contest(a.next)
-		a.next, a.since, a.round = mined, head.Number, a.round+1
+		a.next, a.since, a.round, a.quiet = mined, head.Number, a.round+1, 0
 		clear(a.signed)
 	}
 	a.mined, a.next = mined, max(a.next, mined)
@@ -234,8 +243,21 @@ func (a *Account) catchUp(ctx context.Context) (head Block, err error) {
 	if head.Number != a.sentAfter {
 		a.sentAfter = head.Number
 		a.sendAgain(ctx)
+	} else if time.Since(a.sentAt) >= quietTime {
+		a.sentAt, a.quiet = time.Now(), a.quiet+1
+		a.sendAgain(ctx)
 	}
 	return head, nil
+}
+
+// isMissing reports whether a quiet chain's node has long had no transaction with a nonce. One that it has needs only a block, so
+// a chain that has halted raises no price.
+func (a *Account) isMissing(ctx context.Context, nonce uint64) bool {
+	if a.quiet < patientBlocks {
+		return false
+	}
+	pending, err := a.nonce(ctx, "pending")
+	return err == nil && pending <= nonce
 }
 
 func (a *Account) sendAgain(ctx context.Context) {

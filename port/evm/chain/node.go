@@ -66,6 +66,14 @@ func Failed(err error) bool {
 	return refused && (refusal.Code == revertCode || failedRun.MatchString(refusal.Message))
 }
 
+var feeCap = regexp.MustCompile(`(?i)exceeds the configured cap|fee cap exceeded`)
+
+// PassesFeeCap reports whether a node has refused a transaction for what it may cost in all. Geth allows one ether by default.
+func PassesFeeCap(err error) bool {
+	refusal, refused := errors.AsType[*Error](err)
+	return refused && feeCap.MatchString(refusal.Message)
+}
+
 // Reverted reports whether a contract reverted with a Solidity error, whose signature is written like "NotDue()". Any
 // arguments must be the error's first.
 func Reverted(err error, signature string, args ...any) bool {
@@ -74,12 +82,12 @@ func Reverted(err error, signature string, args ...any) bool {
 	return refused && json.Unmarshal(refusal.Data, &data) == nil && bytes.HasPrefix(data, Input(signature, args...))
 }
 
-// Ask makes one request, and decodes its result unless that is nil.
+// IsDown reports whether a request has failed as one does while its node is down or overloaded.
+func IsDown(err error) bool { return endpoint.Passes(err) }
+
+// Ask makes one request, and decodes its result unless that is nil. It waits for a node that limits its rate.
 func (n *Node) Ask(ctx context.Context, result any, method string, params ...any) error {
-	err := n.ask(ctx, result, method, params)
-	if withURL, ok := errors.AsType[*url.Error](err); ok {
-		err = withURL.Err
-	}
+	err := endpoint.Persist(ctx, 0, func() error { return n.ask(ctx, result, method, params) })
 	if err != nil {
 		return fmt.Errorf("the chain's node, in %s: %w", method, err)
 	}
@@ -96,7 +104,7 @@ func (n *Node) ask(ctx context.Context, result any, method string, params []any)
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := n.client.Do(request)
+	response, err := endpoint.Do(n.client, request)
 	if err != nil {
 		return err
 	}
@@ -110,7 +118,7 @@ func (n *Node) ask(ctx context.Context, result any, method string, params []any)
 	case err == nil && reply.Error != nil && response.StatusCode != http.StatusTooManyRequests:
 		return reply.Error
 	case response.StatusCode != http.StatusOK:
-		return errors.New(response.Status)
+		return endpoint.Refusal(response)
 	case err != nil || result == nil:
 		return err
 	}

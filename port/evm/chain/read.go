@@ -45,6 +45,12 @@ func (m Message) MarshalJSON() ([]byte, error) {
 // ID returns the chain's id.
 func (n *Node) ID(ctx context.Context) (uint64, error) { return n.quantity(ctx, "eth_chainId") }
 
+// IsSyncing reports whether the node says that it has yet to catch up with its chain.
+func (n *Node) IsSyncing(ctx context.Context) bool {
+	var progress map[string]any // A node that has caught up says false.
+	return n.Ask(ctx, &progress, "eth_syncing") == nil && progress != nil
+}
+
 // Block returns a block's header.
 func (n *Node) Block(ctx context.Context, at At) (Block, error) {
 	var block Block
