@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/storage"
@@ -35,6 +36,7 @@ func TestACutSaysWhereTheHistoryThatItGivesUpHadParted(t *testing.T) {
 	shipper, backup := up[0], up[0].Backup
 	first := c.addOnce(up)
 	putBack()
+	c.until("the clocks show another second", func() bool { return time.Now().Unix() > first.TimeMs/1000 })
 	shipper.Backup = nil
 	c.changeClient()
 	second := c.addOnce(up)
