@@ -45,19 +45,25 @@ func (l *cuts) judgeCut(
 		reached, err := certify.FollowCuts(l.config.Verifier, l.config.Consortium, from, s.Handovers)
 		return err == nil && proto.Equal(reached, header.Next) && header.Cut.Number <= limits.Cuts
 	}
+	unlessReplaced := func(from *wire.ValidatorSet, doubted bool) (*wire.ValidatorSet, *wire.Fault) {
+		if l.has(rule.ReplacedKeysCutNothing) && doubted && !l.isSignedByKnown(p.Validators, cut.Certificate(s)) {
+			return nil, l.fault(contract.Invalid, reason.CutByReplacedKeys, p.Peer(), p.Validators.Epoch, p.Validators.Witnesses())
+		}
+		return from, nil
+	}
 	switch {
 	case p.trees.fences > 0:
 		return nil, l.fault(contract.Invalid, reason.StillFenced, p.Peer())
 	case header.Cut.Number <= p.Cuts || !follows:
 		return nil, l.fault(contract.Invalid, reason.OtherSuccessor, p.Peer())
 	case len(later) > 0 && l.leadsOn(header, l.asReleased(later), p.Validators): // The peer was registered as it was after those.
-		return p.Validators, nil
+		return unlessReplaced(p.Validators, p.hasGoneOnWithout(header))
 	case header.Epoch < p.Validators.Epoch && !proto.Equal(header.Next, p.Validators):
 		return nil, l.fault(contract.Invalid, reason.CutIsBehind, p.Peer(), p.Validators.Epoch)
 	case leads(p.Validators):
-		return p.Validators, nil
+		return unlessReplaced(p.Validators, header.Epoch < p.Validators.Epoch && p.hasGoneOnWithout(header))
 	case leads(p.BeforeCut): // It supersedes the last cut.
-		return p.BeforeCut, nil
+		return unlessReplaced(p.BeforeCut, p.hasMovedOnSinceCut())
 	}
 	return nil, l.fault(contract.Invalid, reason.BadCut)
 }

@@ -1,18 +1,25 @@
-# A peer can accept a cut that replaced keys have signed
+# A peer accepted a cut that replaced keys had signed
 
-**Open. Found by** a model that read the code of approvers, and shown on ledgers in memory. Approvers have been taken out since, and the tests now replace the keys by rotations.
+**Found by** a model that read the code of approvers, and shown on ledgers in memory.
 
-**How it shows.** Somebody has the node keys of a majority of a ledger's seats, which have since gone to other validators. It signs cuts of an epoch before that, and a quorum of
-another ledger's operators approve a proposal to accept that. Their ledger enacts it in two cases, although it has seen the handovers.
+**How it showed.** Somebody had the node keys of a majority of a ledger's seats, which had since gone to other validators. It signed cuts of an
+epoch before that, and a quorum of another ledger's operators approved a proposal to accept that. Their ledger enacted it in three cases,
+although it had seen the handovers.
 
-- The cut names the very set that the peer knows. The thief gains no seat, but the peer no longer hears the true ledger.
-- The peer has accepted a cut of that ledger before the rotations. The thief cuts the epoch which that one ended, adds cuts of its own until it is past the peer's epoch,
-  and supersedes the true one. The peer then takes the thief's validators for the ledger's.
+- The cut named the very set that the peer knew, so the peer no longer heard the true ledger.
+- The cut was followed by handovers of the thief's own, which led to that set.
+- The peer had accepted a cut before the rotations. The thief cut the epoch which that one ended, added cuts of its own until it was past the
+  peer's epoch, and superseded the true one. The peer then took the thief's validators for the ledger's.
 
-**Cause.** `judgeCut` checks no signature of a cut that leads to the known set, since a peer may have been registered after it. And it keeps the set from before the
-last cut for good, in order to follow a rival. Neither way compares the signers with the validators that it knows. `propose cut` checks the
-signatures only along the file's own chain, and `approve` checks none.
+**Cause.** `judgeCut` checked no signature of a cut that leads to the known set, since a peer may have been registered after it. And it kept the
+set from before the last cut for good, in order to follow a rival.
 
-**What a fix needs.** `approve` could try the cut on the operator's own trust, which needs no new format. The ledger itself could refuse the second case in a later one.
+**Fix.** From format 8 (`ReplacedKeysCutNothing`), a ledger that has seen its peer go on takes a cut by any of those ways only if f + 1 of the
+validators that it knows have signed it. Refusing all such cuts was simpler, but an honest one can lose a handover that changed no seat, and
+an honest rival is usually signed by validators that still have their seats.
 
-**Tests.** `TestAPeerRefusesACutByNodeKeysThatNamesThePresentSeats` and `TestAPeerRefusesACutByNodeKeysThatSupersedesAnEarlierOne` are expected to fail.
+**Cost.** After a handover, a cut that supersedes an accepted one needs signers from among the present validators.
+
+**What is left.** Until a handover follows a cut, the keys that the cut itself replaced can sign a rival, which nothing tells from an honest one.
+
+**Tests.** Those of `internal/ledger/replaced_keys_test.go`.

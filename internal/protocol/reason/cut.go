@@ -23,6 +23,9 @@ var (
 	BadCut         = define("bad_cut", "the cut is malformed, or is not signed by a majority of the validators known here")
 	OtherSuccessor = define("other_successor", "this cut of ledger %s has been accepted already, or a rival that it must supersede")
 	CutIsBehind    = define("cut_is_behind", "ledger %s is known here at epoch %s, so it must sign another cut, which ends that one")
+
+	CutByReplacedKeys = define("cut_by_replaced_keys",
+		"ledger %s has gone on to epoch %s, and fewer than %s of those validators have signed the cut: its keys may have been stolen")
 )
 
 // Unconfirmed refuses whoever would read a ledger, and has no seat.

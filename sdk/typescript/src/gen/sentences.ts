@@ -46,6 +46,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "commit_unshown": "no ledger has the root's proof of a commit, and no receipt of one was given",
   "contract_stopped": "ledger %s had replaced version %s of contract %s before its cut, and its operators have yet to propose the successor again",
   "cut": "ledger %s was recovered while the call was undecided",
+  "cut_by_replaced_keys": "ledger %s has gone on to epoch %s, and fewer than %s of those validators have signed the cut: its keys may have been stolen",
   "cut_is_behind": "ledger %s is known here at epoch %s, so it must sign another cut, which ends that one",
   "cut_since": "the ledger has had a cut since this was proposed, so propose it again",
   "deadline_passed": "the tree was not decided by its deadline",
