@@ -56,6 +56,9 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, delivered time.Ti
 	began := time.Now()
 	r.crew.Begin(began, r.driver.IsReplaying())
 	own := cpuTime(func() { result, err = r.ledger.Run(payload, block) })
+	if err == nil && result.Header.GetNext() != nil {
+		err = r.checkListing(result.Header.Next)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/validator/mark"
+	"harbourline.example/calltree/wire"
 )
 
 const moveNotes = "set `notes` in validator.toml to a folder that it can write and that outlasts a reboot"
@@ -40,6 +41,23 @@ func (cfg Config) pair(nodeKey []byte) []byte {
 	}
 	blsKey, _ := cfg.Keys.BLS.Public().([]byte)
 	return mark.Pair(nodeKey, blsKey)
+}
+
+// errMarkedAnew restarts a replica that has taken its folder for the first that its node key has had.
+var errMarkedAnew = errors.New("its node key is listed with an older BLS key, so it may have voted before this folder was made")
+
+// checkListing is called with each set of validators before the validator may vote in it. Only the ledger knows the BLS key of
+// one that joined after the genesis.
+func (n *node) checkListing(set *wire.ValidatorSet) error {
+	seat := set.Seat(n.self[:])
+	if seat < 0 {
+		return nil
+	}
+	lost, err := n.muster.mark.Listed(mark.Pair(n.self[:], set.Validators[seat].BlsKey))
+	if lost && err == nil {
+		return errMarkedAnew
+	}
+	return err
 }
 
 // openMark refuses a mark that would not show it if the folder were emptied or put back. It changes nothing.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
@@ -228,6 +229,26 @@ func TestALeaverWhoseFolderWasEmptiedErasesItsKeys(t *testing.T) {
 	c.rotate(6)
 	c.start(leaver)
 	c.until("it has erased its keys", leaver.erased.Load)
+}
+
+func TestALaterValidatorWhoseMarkWasMadeWithOtherKeysKnowsThatItMayHaveVoted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	c.start(c.seats...)
+	c.stop(c.rotate(6))
+	joiner := c.seats[6]
+	c.stop(joiner)
+	c.empty(joiner)
+	c.must(os.Remove(joiner.MarkFile))
+	_, newer := certifytest.Validator("made by init")
+	joiner.Keys.BLS = newer.BLS
+	c.must(mark.Unused(joiner.MarkFile, mark.Pair(joiner.public.NodeKey, newer.BLS.Public().([]byte))))
+	c.start(joiner)
+	c.ready(joiner)
+	if written, err := os.ReadFile(joiner.MarkFile); err != nil || !strings.Contains(string(written), "anybody") {
+		t.Fatalf("it has taken its key for an unused one, with the mark %q: %v", strings.Fields(string(written)), err)
+	}
+	c.until("its folder is sound again", func() bool { c.add(0); return joiner.health().Signing })
 }
 
 func TestFoundersWhoseMarksWereMadeWithOtherKeysBeginNoLedger(t *testing.T) {

@@ -95,6 +95,9 @@ func (n *node) advance(ctx context.Context) (uint64, error) {
 	case errors.Is(err, driver.ErrAbandoned):
 		n.Log.Warn("going back to the last checkpoint", "height", height, "reason", err)
 		n.cautiousUntil, err = time.Now().Add(driver.CautiousFor), nil
+	case errors.Is(err, errMarkedAnew):
+		n.Log.Warn("it will catch up before it votes", "reason", err)
+		err = nil
 	case errors.Is(err, errOutpaced):
 		n.Log.Info("leaping over the blocks that it has missed", "height", height, "reason", err)
 		err = n.leap(ctx, height)

@@ -10,8 +10,10 @@ and seven of them began the ledger again from its genesis.
 **Fix.** The mark notes a digest of both public keys, and counts as lost beside any others. `init` always makes the BLS key, so that covers
 a node key in an HSM too. For a founder, the BLS key that counts is the one in the genesis. Earlier marks have no note, and read as before.
 
-**What is left.** Under Ed25519, a validator that joined later, whose node key is in an HSM, and whose operator runs `init --key` again and
-does not put the sealed `bls.key` back, still passes for unused. It warns that it is listed with another BLS key.
+Only the ledger knows the BLS key of a validator that joined later, and under Ed25519 that could vote with a newer one. So the mark is compared
+with the validator's seat too, whenever a state is opened or a handover is executed. If they differ, the mark is lost for good, and the
+replica starts again as a stale one. That costs one restart of the replica.
 
 **Tests.** `TestAnUnusedMarkSaysNothingOfOtherKeys`, `TestANewFoldersMarkHoldsOnlyForTheKeysThatCameWithIt`,
-`TestFoundersWhoseMarksWereMadeWithOtherKeysBeginNoLedger`, and the fault script of this name.
+`TestFoundersWhoseMarksWereMadeWithOtherKeysBeginNoLedger`, `TestAMarkIsLostOnceTheLedgerListsOtherKeysThanItWasMadeFor`,
+`TestALaterValidatorWhoseMarkWasMadeWithOtherKeysKnowsThatItMayHaveVoted`, and the fault script of this name.

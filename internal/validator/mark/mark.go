@@ -193,6 +193,22 @@ func (m *Mark) Opened() error {
 	return m.stamp(0)
 }
 
+// Listed is given the pair of keys under which the ledger lists the validator. A mark that was made for another pair is younger
+// than the node key, and says nothing of that key's votes. The mark is then lost for good, and Listed reports true.
+func (m *Mark) Listed(pair []byte) (lost bool, err error) {
+	if m == nil {
+		return false, nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.kept.contradicts(pairNote, pair) {
+		return false, nil
+	}
+	m.kept, m.count, m.found = m.kept.lost(), 0, Old
+	m.stale.Store(true)
+	return true, errors.Join(m.stamp(0), m.kept.write(m.file))
+}
+
 // Advance makes every earlier copy of the folder stale. It does nothing for a folder that is stale itself.
 func (m *Mark) Advance() error {
 	if m == nil {

@@ -62,12 +62,16 @@ const keyNote = "key"
 // pairNote names the note in a mark of which keys were new when it was made.
 const pairNote = "pair"
 
-// heldFor takes a mark that was made for other keys as lost, unless it has counted votes since. The records keep their number,
-// because a mark is written in place.
+// heldFor takes a mark that was made for other keys as lost, unless it has counted votes since.
 func (r records) heldFor(pair []byte) records {
 	if pair == nil || !r.contradicts(pairNote, pair) || slices.ContainsFunc(r, func(each record) bool { return each.count > 0 }) {
 		return r
 	}
+	return r.lost()
+}
+
+// lost keeps only the note of whose key it is. The records keep their number, because a mark is written in place.
+func (r records) lost() records {
 	lost := slices.Clone(r)
 	for i, each := range lost {
 		if !strings.HasPrefix(each.owner, note(keyNote, nil)) {

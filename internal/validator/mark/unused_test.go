@@ -1,9 +1,12 @@
 package mark_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"harbourline.example/calltree/internal/validator/mark"
 )
@@ -50,4 +53,27 @@ func TestAnUnusedMarkSaysNothingOfOtherKeys(t *testing.T) {
 			t.Error("it stays stale once it has caught up")
 		}
 	}
+}
+
+func TestAMarkIsLostOnceTheLedgerListsOtherKeysThanItWasMadeFor(t *testing.T) {
+	made, listed := mark.Pair([]byte("node"), []byte("new")), mark.Pair([]byte("node"), []byte("old"))
+	file, votes := filepath.Join(t.TempDir(), "mark"), t.TempDir()
+	read := func() *mark.Mark {
+		m, err := mark.Read(file, votes, mark.Owner{Ledger: "cash", Key: []byte("node"), Pair: made})
+		require.NoError(t, err)
+		return m
+	}
+	loses := func(m *mark.Mark, pair []byte) bool {
+		lost, err := m.Listed(pair)
+		require.NoError(t, err)
+		return lost
+	}
+	require.NoError(t, mark.Unused(file, made))
+	m := read()
+	require.NoError(t, errors.Join(m.Begin(), m.Advance()))
+	require.False(t, loses(m, made) || m.Stale())
+	require.True(t, loses(m, listed) && m.Stale() && read().Stale())
+	require.NoError(t, m.Renew())
+	m = read()
+	require.False(t, loses(m, listed) || m.Stale())
 }
