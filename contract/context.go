@@ -2,6 +2,7 @@ package contract
 
 import (
 	"net/url"
+	"reflect"
 	"slices"
 	"strconv"
 	"time"
@@ -20,6 +21,8 @@ type Context struct {
 type run struct {
 	scans     scans
 	forwarded bool
+	// partial has the type as which each record was read, if that lacks some of its fields.
+	partial map[string]reflect.Type
 }
 
 func newContext(host Host) Context { return Context{host, new(run)} }

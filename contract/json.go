@@ -18,7 +18,13 @@ import (
 // usualBytes holds most values, so that encoding one allocates once.
 const usualBytes = 128
 
-func decode[T any](host Host, encoded []byte, from source) (value T, err *fault.Fault) {
+func decode[T any](host Host, encoded []byte, from source) (T, *fault.Fault) {
+	var skipped bool
+	return decodeNoting[T](host, encoded, from, &skipped)
+}
+
+// decodeNoting also says whether the text has members that the type lacks.
+func decodeNoting[T any](host Host, encoded []byte, from source, skipped *bool) (value T, err *fault.Fault) {
 	if t := reflect.TypeFor[T](); t == reflect.TypeFor[verbatim.Value]() || t == reflect.TypeFor[verbatim.Object]() {
 		data, err := decodeUntyped(host, encoded, from, t)
 		value, _ = data.(T)
@@ -52,6 +58,7 @@ func decode[T any](host Host, encoded []byte, from source) (value T, err *fault.
 	}
 	r := reader{tokens: tokens{text: encoded}, from: from, host: host, listsEnums: layout.delicate && follows(rule.EnumsListed)}
 	value, err = readAs[T](&r, layout)
+	*skipped = r.skipped
 	if meter, ok := host.(Meter); ok && r.steps > 0 && !fault.BeforeFormat3(host) {
 		meter.Spend(r.steps)
 	}

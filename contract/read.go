@@ -50,6 +50,8 @@ type reader struct {
 	// steps is what a block is charged for the lists and maps that have been read, besides the bytes of their text. Each
 	// element is one step, since it may take far more memory than its two bytes.
 	steps int
+	// skipped is set once a member has been passed over.
+	skipped bool
 }
 
 var (
@@ -375,6 +377,7 @@ func (r *reader) unknown(s *shape, name []byte) *fault.Fault {
 	if i := slices.IndexFunc(s.fields, func(f field) bool { return bytes.EqualFold([]byte(f.name), name) }); i >= 0 && !r.lax {
 		return fault.New(reason.JSONFieldCase, fault.Quote(name), fault.Quote(s.fields[i].name))
 	}
+	r.skipped = true
 	_, err := r.anything()
 	return within(name, err)
 }

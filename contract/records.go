@@ -28,10 +28,11 @@ func (r Records[T]) Peek(ctx Context, key string) (record T, found bool) {
 	return r.get(ctx, key, Unlocked)
 }
 
-// Put writes a record under an exclusive lock. It rejects the call as failed if Get could not read the record again.
+// Put writes a record under an exclusive lock. It rejects the call as failed if Get could not read the record again. If the
+// method has read the record as a T, the stored fields that T lacks are kept. To drop those, Delete it first.
 func (r Records[T]) Put(ctx Context, key string, record T) {
 	key = ctx.changing(string(r) + key)
-	ctx.host.Put(key, readable(ctx, key, record))
+	ctx.host.Put(key, withUnknownFields(ctx, key, record))
 }
 
 // Insert writes a new record, and rejects the call as invalid if the key is taken.
@@ -81,7 +82,11 @@ func (r Records[T]) get(ctx Context, key string, lock Lock) (record T, found boo
 }
 
 func stored[T any](ctx Context, key string, encoded []byte) T {
-	record, err := decode[T](ctx.host, encoded, fromStore)
+	var skipped bool
+	record, err := decodeNoting[T](ctx.host, encoded, fromStore, &skipped)
+	if skipped {
+		notePartial[T](ctx, key)
+	}
 	if err != nil {
 		// The details stay out of the reason, since the call's signers may not be allowed to read the record.
 		fault.Tell(ctx.host, fault.At(key, err).Error())

@@ -6,13 +6,14 @@ func placed(name, sentence string) Cause { return define(name, "%s: "+sentence) 
 
 // The faults that the contract library finds in a method's operations.
 var (
-	MissingSignature = define("missing_signature", "the call needs the signature of %s")
-	NegativeAmount   = define("negative_amount", "the amount %s is negative")
-	LargeAmount      = define("large_amount", "the amount %s does not fit a balance")
-	KeyTaken         = define("key_taken", "%s exists already")
-	MistypedRecord   = define("mistyped_record", "the record %s is not of the type that the contract expects")
-	Unwritable       = define("unwritable", "a %s cannot be written as JSON")
-	Inexact          = define("inexact", "a %s cannot be written as JSON, since it holds text that is not UTF-8, "+
+	MissingSignature  = define("missing_signature", "the call needs the signature of %s")
+	NegativeAmount    = define("negative_amount", "the amount %s is negative")
+	LargeAmount       = define("large_amount", "the amount %s does not fit a balance")
+	KeyTaken          = define("key_taken", "%s exists already")
+	MistypedRecord    = define("mistyped_record", "the record %s is not of the type that the contract expects")
+	FieldsWouldBeLost = define("fields_would_be_lost", "the change to a list in %s would lose fields that the contract's type lacks")
+	Unwritable        = define("unwritable", "a %s cannot be written as JSON")
+	Inexact           = define("inexact", "a %s cannot be written as JSON, since it holds text that is not UTF-8, "+
 		"a malformed number, a time that RFC 3339 cannot express, or a field that an embedded type's method would drop")
 	UnreadableRecord = define("unreadable_record", "the record %s cannot be written, since it could not be read again as a %s")
 	UnfitResultType  = define("unfit_result_type", "the type in which the contract awaits the result of %s cannot cross ledgers")

@@ -75,6 +75,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "field_repeated": "a forwarded call's result and the fields added to it both have \"%s\"",
   "fields_not_objects": "a forwarded call's result and the fields added to it must be JSON objects",
   "fields_unknown": "%s has fields that version %s of its contract would lose, and that has been replaced",
+  "fields_would_be_lost": "the change to a list in %s would lose fields that the contract's type lacks",
   "funds_depend": "whether %s suffices depends on other trees",
   "guessed": "the call ran ahead of a change to a record that it reads, and must run again",
   "has_left": "%s has already given up its seat, and needs new keys to come back",
