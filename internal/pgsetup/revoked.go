@@ -57,11 +57,7 @@ func (r revocations) check(shown []*x509.Certificate, roots *x509.CertPool) erro
 	if err != nil {
 		return fmt.Errorf("reading the revoked certificates: %w", err)
 	}
-	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
-	for _, certificate := range shown[1:] {
-		options.Intermediates.AddCert(certificate)
-	}
-	chains, err := shown[0].Verify(options)
+	chains, err := wholeChains(shown, roots)
 	for _, chain := range chains {
 		err = nil
 		for i, issuer := range chain[1:] {
@@ -72,6 +68,37 @@ func (r revocations) check(shown []*x509.Certificate, roots *x509.CertPool) erro
 		}
 	}
 	return err
+}
+
+// wholeChains follows a certificate as far up as it leads. Go stops at any that is in the trusted file, but that may hold
+// intermediate authorities too, and the server's own certificate, which their issuers can revoke.
+func wholeChains(shown []*x509.Certificate, roots *x509.CertPool) (chains [][]*x509.Certificate, err error) {
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
+	for _, certificate := range shown[1:] {
+		options.Intermediates.AddCert(certificate)
+	}
+	if chains, err = shown[0].Verify(options); err != nil {
+		return nil, err
+	}
+	unlisted := *shown[0] // Verify finds it among the trusted ones by these bytes, and checks its signature by others.
+	unlisted.Raw = append(slices.Clip(unlisted.Raw), 0)
+	for {
+		before := options.Intermediates.Clone()
+		if longer, err := unlisted.Verify(options); err == nil {
+			chains = longer
+		}
+		for _, chain := range chains {
+			options.Intermediates.AddCert(chain[len(chain)-1])
+		}
+		if options.Intermediates.Equal(before) {
+			break
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(chains), func(chain []*x509.Certificate) bool {
+		return slices.ContainsFunc(chains, func(other []*x509.Certificate) bool {
+			return len(other) > len(chain) && slices.EqualFunc(chain, other[:len(chain)], (*x509.Certificate).Equal)
+		})
+	}), nil
 }
 
 func standing(certificate, issuer *x509.Certificate, lists []*list) error {

@@ -105,3 +105,37 @@ func TestARevokedServerIsRefusedWhereverPsqlWouldFindTheList(t *testing.T) {
 	t.Setenv("PGSSLCRL", filepath.Join(home, "clean"))
 	expect("", "<nil>")
 }
+
+func TestARevocationCountsWhateverElseIsTrustedOrShown(t *testing.T) {
+	line := []*party{certify(t, 1, nil)}
+	for serial := range byte(3) {
+		line = append(line, certify(t, 2+serial, line[serial]))
+	}
+	for revoked := range line { // The root stands for none.
+		var lists string
+		for i, issuer := range line[:3] {
+			var named []*party
+			if i+1 == revoked {
+				named = line[revoked : revoked+1]
+			}
+			lists += issuer.revokes(t, farAhead, named...)
+		}
+		where := revocations{file: filepath.Join(t.TempDir(), "lists")}
+		require.NoError(t, os.WriteFile(where.file, []byte(lists), 0o600))
+		for trusted := 1; trusted < 16; trusted += 2 {
+			roots, shown := x509.NewCertPool(), []*x509.Certificate{line[3].Certificate}
+			for i, p := range line {
+				if trusted>>i&1 == 1 {
+					roots.AddCert(p.Certificate)
+				} else if i < 3 {
+					shown = append(shown, p.Certificate)
+				}
+			}
+			if err := where.check(shown, roots); revoked == 0 {
+				require.NoError(t, err, "trusting %04b", trusted)
+			} else {
+				require.ErrorContains(t, err, fmt.Sprintf("CN=%d has been revoked", revoked+1), "trusting %04b", trusted)
+			}
+		}
+	}
+}
