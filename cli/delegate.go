@@ -89,7 +89,7 @@ func (s *session) printChanges(asJSON bool, changes []staff.Change, failure erro
 	}
 	return errors.Join(failure, printRows(s.out, asJSON, changes, []any{"LEDGER", "STATE", "DETAIL"}, func(c staff.Change) []any {
 		if c.Height > 0 {
-			c.Reason = fmt.Sprintf("certified in block %d", c.Height)
+			c.Reason = strings.TrimSuffix(fmt.Sprintf("certified in block %d: %s", c.Height, c.Reason), ": ")
 		}
 		return []any{c.Ledger, c.State, c.Reason}
 	}))
@@ -215,11 +215,13 @@ func (app App) delegateRevokeCommand() *cobra.Command {
 		Example: app.examples("delegate revoke alice --as inst01"),
 		Args:    cobra.ExactArgs(1),
 	}
-	key := command.Flags().BytesHex("public-key", nil, "also revoke this key, in `hex`, even if no ledger has it")
+	key := command.Flags().BytesHex("public-key", nil,
+		"also revoke this key, in `hex`, even if no ledger has it; once it is revoked, a new key of that name is left alone")
 	asJSON := jsonFlag(command)
 	return app.onStaff(command, func(ctx context.Context, s *session, of staff.Staff, args []string) error {
 		if signer := of.Member.Name + "/" + args[0]; len(*key) == 0 && slices.Contains(s.network.AllSigners(), signer) {
 			*key, _ = s.delegateKey(signer) // A file that cannot be read must not stop a revocation by name.
+			of.KeyIsGuessed = true
 		}
 		changes, err := of.Revoke(ctx, args[0], *key)
 		return s.printChanges(*asJSON, changes, err)

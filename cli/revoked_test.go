@@ -118,6 +118,10 @@ func TestARevocationByNameAloneCanBeRepeatedUntilItSucceeds(t *testing.T) {
 	key := regexp.MustCompile(`[0-9a-f]{64,}`).FindString(first.stderr)
 	u.try(again+" --timeout 3s", key).exits(5)
 	u.run(again+" --without shop", key).lineWith("bank").says("certified in block")
+	u.run("delegate add ann --read bank/ --expires 1h --ledger bank --without shop")
+	u.run(again+" --without shop", key).lineWith("bank").says("has been left alone")
+	u.run("delegate revoke ann --without shop").lineWith("bank").says("certified in block")
+	must(t, os.Remove(filepath.Join(dir, config.MembersFolder, "bob", "ann.key")))
 	u.try("delegate revoke ann --without shop").exits(2).says("has a delegate named ann", "public key")
 
 	operator.decree("expel bank shop")

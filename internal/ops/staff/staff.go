@@ -36,6 +36,8 @@ type Staff struct {
 	Ledgers []string
 	// Without are passed over: they are neither asked nor changed.
 	Without []string
+	// KeyIsGuessed says that the key given to Revoke is not the member's choice, but only one that the name has had.
+	KeyIsGuessed bool
 }
 
 func (s Staff) ledgers() []string {
@@ -259,6 +261,9 @@ func (r *revocation) begin(ctx, asking context.Context, ledger string) (change C
 	switch {
 	case f.err != nil:
 		change = changeOf(ledger, Revoked, receipt.Statement{}, f.err)
+	case r.isSuccessor(asking, ledger, own):
+		change = r.revoke(asking, ledger, r.key)
+		change.Reason = cmp.Or(change.Reason, "that key was revoked before, and the name's present one has been left alone")
 	case own != nil || len(r.key) > 0:
 		change = r.revoke(asking, ledger, own, r.key)
 	default:
@@ -267,6 +272,16 @@ func (r *revocation) begin(ctx, asking context.Context, ledger string) (change C
 	}
 	r.done.Store(ledger, change)
 	return change
+}
+
+// isSuccessor reports whether a ledger has another key under the name, and has revoked the chosen one already. The request is
+// then a repeat, and is not about the key that has taken the name since.
+func (r *revocation) isSuccessor(ctx context.Context, ledger string, own []byte) bool {
+	if own == nil || len(r.key) == 0 || r.KeyIsGuessed || bytes.Equal(own, r.key) {
+		return false
+	}
+	_, revoked, err := r.Client.FindDelegate(ctx, r.Member, ledger, "", r.key)
+	return err == nil && revoked
 }
 
 // await returns what a ledger has done, once begin has returned for all of them.
