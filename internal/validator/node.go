@@ -187,6 +187,7 @@ func (n *node) run(ctx context.Context) error {
 		Consortium: n.consortium, Ledger: n.ledgerName, Verifier: n.verifier, Backend: backend{n}, NextBlock: n.nextBlock,
 		Fate: n.fate, Stranded: n.stranded, OwnDiskFull: n.ownDiskFull, Speaks: n.speaks, Diagnose: n.diagnose,
 		Show: n.show, Lacks: n.lacks, Keys: keys, Stored: n.stored, Survey: n.survey, Allowance: n.allowance, Report: n.report,
+		Lags: n.lags,
 	})
 
 	group, ctx := errgroup.WithContext(ctx)

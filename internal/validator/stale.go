@@ -181,6 +181,11 @@ func (n *node) keepsUp() bool {
 	return r != nil && r.driver.KeepsUp()
 }
 
+func (n *node) lags() bool {
+	r := n.current.Load()
+	return r == nil || r.driver.Lags()
+}
+
 // runMuster heals the folder whenever it is stale.
 func (n *node) runMuster(ctx context.Context) error {
 	ticker := time.NewTicker(musterEvery)

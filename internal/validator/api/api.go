@@ -71,6 +71,8 @@ type Config struct {
 	Survey func(ctx context.Context, contract string, forValidator bool) (*wire.SurveyResponse, error)
 	// Stranded, if set, reports whether the validator has replayed its own blocks, and has had no other for some time.
 	Stranded func() bool
+	// Lags, if set, reports whether the validator has failed to keep up with its ledger for some seconds. It must be cheap.
+	Lags func() bool
 	// OwnDiskFull, if set, reports whether the validator refuses calls for its own disk alone, so that others may take them.
 	OwnDiskFull func() bool
 	// Diagnose, if set, adds to the health what only those who ask for it need, and what is too costly to find for every batch.

@@ -63,7 +63,7 @@ func (s *Server) Follow(
 	}
 	for beat := time.NewTimer(limits.FollowGap); ; beat.Reset(limits.FollowGap) {
 		reply, err := s.historyPage(ctx, who, asked)
-		if err != nil || !who.stands(s.config.Backend.View()) {
+		if err = cmp.Or(err, s.checkInTouch(who)); err != nil || !who.stands(s.config.Backend.View()) {
 			return err
 		}
 		if err := stream.Send(reply); err != nil || reply.Next == nil || proto.Equal(reply.Next, asked.From) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,7 +58,16 @@ func (s *Server) authorizeBy(
 	}
 	visitorOf(ctx).vouch(who.key)
 	who.seesOutline = method == "Inspect"
-	return who, who.maySee(all)
+	return who, cmp.Or(who.maySee(all), s.checkInTouch(who))
+}
+
+// checkInTouch refuses a delegate while the validator is not keeping up with its ledger, since it may have missed a revocation.
+// A member's own key is still answered, so that members can read a ledger that has lost its quorum.
+func (s *Server) checkInTouch(who viewer) error {
+	if who.scope.Delegate() != nil && s.config.Lags != nil && s.config.Lags() {
+		return unavailable(errors.New("this validator is behind, and cannot tell whether a delegate has been revoked; ask another"))
+	}
+	return nil
 }
 
 // isShutOut reports whether the ledger has had a cut which may have brought back this key, and has not been reopened since.
@@ -91,7 +101,7 @@ func (s *Server) recheck(who viewer, all bool) error {
 	if err := who.judgeBy(view); err != nil {
 		return connect.NewError(connect.CodeUnauthenticated, err)
 	}
-	return who.maySee(all)
+	return cmp.Or(who.maySee(all), s.checkInTouch(who))
 }
 
 // judgeBy gives a viewer the role that its key has in a view, if any.

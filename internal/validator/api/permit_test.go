@@ -2,12 +2,15 @@ package api_test
 
 import (
 	"context"
+	"crypto"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
@@ -68,6 +71,30 @@ func firstPart[Part any](stream *connect.ServerStreamForClient[Part], err error)
 		return nil
 	}
 	return stream.Err()
+}
+
+func TestAValidatorThatLagsAnswersAMemberButNoDelegate(t *testing.T) {
+	f, lags := newFollower(t), false
+	f.keep(t.TempDir(), 1, 100)
+	clerk := &wire.Delegate{Name: "clerk", PublicKey: must(identity.PublicKey(bob)), Reads: []string{"cash/"}, ExpiresMs: 1 << 50}
+	f.view.Delegates = map[string][]*wire.Delegate{"alice": {clerk}}
+	server := api.New(api.Config{
+		Consortium: consortium, Ledger: "cash", Verifier: certify.NewVerifier(), Backend: f.newcomer, Lags: func() bool { return lags },
+	})
+	ask := func(key crypto.Signer) []error {
+		from := &wire.Position{Height: 100}
+		history := &wire.HistoryRequest{Permit: permitFor("History", "alice", key), From: from}
+		changes := &wire.ChangesRequest{Permit: permitFor("Changes", "alice", key), From: from}
+		_, first := server.History(t.Context(), connect.NewRequest(history))
+		_, second := server.Changes(t.Context(), connect.NewRequest(changes))
+		return []error{first, second}
+	}
+	require.NoError(t, errors.Join(ask(bob)...))
+	lags = true
+	require.NoError(t, errors.Join(ask(alice)...))
+	for _, err := range ask(bob) {
+		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), err)
+	}
 }
 
 func TestAccessThatEndsWhileARequestWaitsGetsNoAnswer(t *testing.T) {

@@ -43,6 +43,9 @@ func (p *progress) note(block *Executed) {
 // KeepsUp reports whether a new block has lately been published.
 func (d *Driver) KeepsUp() bool { return d.KeptUpWithin(stalledAfter) }
 
+// Lags reports whether the ledger may have gone on for some seconds beyond the last block that has been published.
+func (d *Driver) Lags() bool { return !d.KeepsUp() || d.runtime.Since(*d.progress.levelAt.Load()) > stalledAfter }
+
 // KeptUpWithin reports whether a new block has been published in so long. If none has, the state may be far older than the
 // ledger's, or even than one that this validator had on an earlier disk.
 func (d *Driver) KeptUpWithin(span time.Duration) bool {
@@ -84,7 +87,7 @@ func (d *Driver) Stalled() string {
 		return fmt.Sprintf("it has not kept up with a new block for over %v: it is cut off, its disk or its CPU is stuck, "+
 			"or the ledger has no quorum", stalledAfter)
 	}
-	if d.runtime.Now().Sub(*d.progress.levelAt.Load()) > stalledAfter {
+	if d.Lags() {
 		return fmt.Sprintf("it is over %v behind its ledger: it is catching up, or its disk or its CPU is too slow", stalledAfter)
 	}
 	if d.View().IsObserver(d.config.Self[:]) {
