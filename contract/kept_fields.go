@@ -64,7 +64,8 @@ func merge(s *shape, present, known, next []byte) (_ []byte, kept bool) {
 	old, read := byName(before), byName(seen)
 	for i, member := range after {
 		if inner := s.of(member.name); inner != nil && old[member.name] != nil {
-			if after[i].text, kept = merge(inner, old[member.name], read[member.name], member.text); !kept {
+			after[i].text, kept = merge(inner, old[member.name], read[member.name], member.text)
+			if !kept {
 				return nil, false
 			}
 		}
