@@ -44,7 +44,9 @@ func (p *progress) note(block *Executed) {
 func (d *Driver) KeepsUp() bool { return d.KeptUpWithin(stalledAfter) }
 
 // Lags reports whether the ledger may have gone on for some seconds beyond the last block that has been published.
-func (d *Driver) Lags() bool { return !d.KeepsUp() || d.runtime.Since(*d.progress.levelAt.Load()) > stalledAfter }
+func (d *Driver) Lags() bool {
+	return !d.KeepsUp() || d.runtime.Since(*d.progress.levelAt.Load()) > stalledAfter
+}
 
 // KeptUpWithin reports whether a new block has been published in so long. If none has, the state may be far older than the
 // ledger's, or even than one that this validator had on an earlier disk.
