@@ -20,18 +20,21 @@ func (c *Connector) Books(ctx context.Context, inquiry connector.Inquiry) (books
 		return books, err
 	}
 	books.Reached = time.Unix(int64(head.Timestamp), 0)
-	final, err := c.snapshot(ctx)
+	held, final, err := c.holds.find(ctx, c.snapshot)
 	if err != nil {
 		return books, err
 	}
 	confirmed, known, err := final.runningTally(ctx, inquiry.Through)
 	if err == nil && (inquiry.Thorough || !known) {
 		confirmed, final, err = c.recount(ctx, final, inquiry.Through)
+		if err == nil {
+			held, _, err = c.holds.find(ctx, final.itself)
+		}
 	}
 	if err != nil {
 		return books, err
 	}
-	books.Confirmed = confirmed
+	books.Confirmed, books.Held = confirmed, held
 	entries, err := look(ctx, final.View, inquiry.IDs)
 	if err != nil {
 		return books, err
@@ -39,9 +42,6 @@ func (c *Connector) Books(ctx context.Context, inquiry connector.Inquiry) (books
 	books.States = make(map[port.ID]port.State, len(entries))
 	for i, id := range inquiry.IDs {
 		books.States[id] = entries[i].state
-	}
-	if books.Held, err = c.holds.in(ctx, final); err != nil {
-		return books, err
 	}
 	due, err := Due(ctx, c.config.Latest())
 	if err != nil {

@@ -25,12 +25,6 @@ type openHolds struct {
 	top    chain.Quantity
 }
 
-// in returns the holds that are open in one block.
-func (o *openHolds) in(ctx context.Context, s snapshot) ([]connector.Hold, error) {
-	open, _, err := o.find(ctx, s.itself)
-	return open, err
-}
-
 // find returns the holds that are open in the last of the blocks that a function has given, and that block.
 func (o *openHolds) find(ctx context.Context, next func(context.Context) (snapshot, error)) ([]connector.Hold, snapshot, error) {
 	o.mu.Lock()

@@ -7,12 +7,34 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"harbourline.example/calltree/port/connector"
 	"harbourline.example/calltree/port/evm"
 	"harbourline.example/calltree/port/evm/chain"
 )
+
+func TestOutsideASearchForAnOldHoldOutlastsTheNodesStates(t *testing.T) {
+	w := newWorld(t)
+	old := w.want("held", w.pay(w.coin, 1))
+	check(w.chain.Mine(t.Context(), 20))
+	ended, late := w.want("held", w.pay(w.coin, 1)), w.pay(w.coin, 1)
+	var asked atomic.Int64
+	witness := w.through(func(method string, _ []json.RawMessage) string {
+		if method == "eth_getLogs" && asked.Add(1) == 2 {
+			w.force(confirm(ended), late)
+			check(w.chain.Mine(t.Context(), 100))
+			time.Sleep(2 * chain.Poll)
+		}
+		return ""
+	})
+	books, err := witness.Books(t.Context(), connector.Inquiry{Through: late.ID})
+	if err != nil || len(books.Held) != 2 || books.Held[0].ID != old.ID || books.Held[1].ID != late.ID || books.Confirmed.Count != 1 {
+		t.Errorf("the books are %+v, and the error is %v", books, err)
+	}
+}
 
 func TestOutsideOnlyANodeThatIsDownOrBehindIsWaitedFor(t *testing.T) {
 	w := newWorld(t)
