@@ -46,8 +46,12 @@ type ChangedBlock struct {
 	Deals []Deal
 	// Balances are those that the signer may read, but whose statements it may not see. They have no amounts.
 	Balances []BalanceChange
-	// ListAgain is empty, or RulesChanged or Unjudged.
+	// ListAgain is empty, or RulesChanged or NoVerdict.
 	ListAgain string
+	// OnlyUnreadable adds to NoVerdict that all which was left out is missing from a listing with SkipUnjudged too.
+	OnlyUnreadable bool
+	// LogsInTurn comes with Streams. It says that the entries of each log have the order in which their deals were decided.
+	LogsInTurn bool
 	// CaughtUp is set from the block on at which the ledger stood when the reading began.
 	CaughtUp bool
 	Streams  []*wire.StreamCount
@@ -100,7 +104,7 @@ type BalanceChange struct {
 	// Key is ledger/contract/rest.
 	Key             string
 	Amount, Balance int64
-	// Gone says instead that the balance is no longer readable.
+	// Gone says that the signer may not read the balance now. Only a posting then has the figures.
 	Gone bool
 }
 
@@ -151,8 +155,10 @@ func (b *ChangedBlock) extend(ledger string, more *wire.ChangedBlock) {
 		deal.Postings = appendBalances(deal.Postings, ledger, part.Postings)
 	}
 	b.Balances, b.Streams = appendBalances(b.Balances, ledger, more.Balances), more.Streams
-	if more.Unjudged && b.ListAgain == "" {
-		b.ListAgain = NoVerdict
+	b.LogsInTurn = more.LogsInTurn
+	if more.Unjudged {
+		harmless := more.MayHideRemoval != nil && !*more.MayHideRemoval // Earlier validators do not say.
+		b.ListAgain, b.OnlyUnreadable = NoVerdict, harmless && (b.ListAgain == "" || b.OnlyUnreadable)
 	}
 }
 

@@ -26,6 +26,8 @@ type changeReader struct {
 	ledger, key string
 	// anywhere is set while From may still move up to what the validators keep.
 	anywhere bool
+	// resumes is set if the reading began at a cursor, whose owner may have a copy by the rules of that time.
+	resumes bool
 	// present is the ledger's height when the reading began.
 	present uint64
 	// begun is the block after From, if a page has ended in it. Its cursor is where.
@@ -65,7 +67,7 @@ func (r *changeReader) begin(ctx context.Context) error {
 	if !rule.ChangeLogs.In(now.Format()) {
 		return rejected(contract.Invalid, r.ledger, errors.New("a ledger keeps changes only from format 7 on: see `propose format`"))
 	}
-	r.present, r.relay = now.Height, newRelay()
+	r.present, r.relay, r.resumes = now.Height, newRelay(), !r.FromNow && r.From != Cursor{}
 	switch {
 	case r.FromNow:
 		r.From = Cursor{Height: now.Height, Cuts: now.Cuts}
@@ -145,8 +147,8 @@ func (r *changeReader) blocksOf(page *wire.ChangePage) (whole []*ChangedBlock) {
 			r.begun, block.At.Cursor.Index = block, page.Next.GetIndex()
 			break
 		}
-		if r.From.Rules != "" && r.From.Rules != rules {
-			block.ListAgain = RulesChanged
+		if r.From.Rules != "" && r.From.Rules != rules || next.RulesChanged && (r.resumes || next.Height > r.present) {
+			block.ListAgain, block.OnlyUnreadable = RulesChanged, false
 		}
 		whole, r.From, r.begun, r.anywhere = append(whole, block), at, nil, false
 		r.FromTime = block.At.Time

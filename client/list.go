@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -10,9 +11,12 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -54,6 +58,9 @@ type Listing struct {
 	Limit int
 	// Kinds has each value say whether it is a balance. It needs a ledger of format 5.
 	Kinds bool
+	// SkipUnjudged passes over a key on which the contract's read rule fails, as Changes does. Otherwise, and on a ledger
+	// before format 8, such a key fails the listing.
+	SkipUnjudged bool
 }
 
 // Page is one certified part of a listing. Each is read afresh, so pages have different heights.
@@ -115,5 +122,15 @@ func (c *Client) askForPage(ctx context.Context, signer Signer, listing Listing)
 	if err != nil {
 		return receipt.Statement{}, rejected(contract.Invalid, "", err)
 	}
+	answer, err := c.query(ctx, ledger, signer, &wire.Query{List: asked})
+	if failure, ok := errors.AsType[*Error](err); !ok || failure.Code != contract.Failed || !listing.SkipUnjudged {
+		return answer, err
+	}
+	now, unanswered := c.Status(ctx, signer, ledger, signer.Name, "-")
+	if unanswered != nil || !rule.UnjudgedKeysSkipped.In(now.Statement.Header().Format()) {
+		return answer, cmp.Or(unanswered, err)
+	}
+	asked = proto.CloneOf(asked)
+	asked.SkipUnjudged = true
 	return c.query(ctx, ledger, signer, &wire.Query{List: asked})
 }

@@ -273,7 +273,9 @@ type ListQuery struct {
 	// The most keys that the page may have. Zero means as many as fit.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// From format 7: the entries are to say which of them are balances.
-	Kinds         bool `protobuf:"varint,16,opt,name=kinds,proto3" json:"kinds,omitempty"`
+	Kinds bool `protobuf:"varint,16,opt,name=kinds,proto3" json:"kinds,omitempty"`
+	// From format 8: a key on which the read rule fails is passed over, and does not fail the listing.
+	SkipUnjudged  bool `protobuf:"varint,17,opt,name=skip_unjudged,json=skipUnjudged,proto3" json:"skip_unjudged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *ListQuery) GetLimit() uint32 {
 func (x *ListQuery) GetKinds() bool {
 	if x != nil {
 		return x.Kinds
+	}
+	return false
+}
+
+func (x *ListQuery) GetSkipUnjudged() bool {
+	if x != nil {
+		return x.SkipUnjudged
 	}
 	return false
 }
@@ -474,12 +483,13 @@ const file_calltree_v1_books_proto_rawDesc = "" +
 	"\abalance\x18\x03 \x01(\x04R\abalance\x12\x1a\n" +
 	"\bpostings\x18\x04 \x01(\x04R\bpostings\x12\x1c\n" +
 	"\aearlier\x18\x05 \x03(\x04B\x02\x10\x00R\aearlier\x12\x1b\n" +
-	"\tkept_from\x18\x06 \x01(\x04R\bkeptFrom\"g\n" +
+	"\tkept_from\x18\x06 \x01(\x04R\bkeptFrom\"\x8c\x01\n" +
 	"\tListQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05kinds\x18\x10 \x01(\bR\x05kinds\"U\n" +
+	"\x05kinds\x18\x10 \x01(\bR\x05kinds\x12#\n" +
+	"\rskip_unjudged\x18\x11 \x01(\bR\fskipUnjudged\"U\n" +
 	"\bListPage\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"L\n" +

@@ -38,7 +38,13 @@ type ChangedBlock struct {
 	// Some change could not be judged, and is left out.
 	Unjudged bool `protobuf:"varint,7,opt,name=unjudged,proto3" json:"unjudged,omitempty"`
 	// Only if they were asked for.
-	Streams       []*StreamCount `protobuf:"bytes,8,rep,name=streams,proto3" json:"streams,omitempty"`
+	Streams []*StreamCount `protobuf:"bytes,8,rep,name=streams,proto3" json:"streams,omitempty"`
+	// With unjudged: that change may have taken a readable record away. If it is false, all that was left out is unreadable.
+	MayHideRemoval *bool `protobuf:"varint,9,opt,name=may_hide_removal,json=mayHideRemoval,proto3,oneof" json:"may_hide_removal,omitempty"`
+	// From format 8, and only with streams: the entries of each log have the order in which their deals were decided.
+	LogsInTurn bool `protobuf:"varint,10,opt,name=logs_in_turn,json=logsInTurn,proto3" json:"logs_in_turn,omitempty"`
+	// From format 8: the block has changed a contract, or the member's role.
+	RulesChanged  bool `protobuf:"varint,11,opt,name=rules_changed,json=rulesChanged,proto3" json:"rules_changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +133,27 @@ func (x *ChangedBlock) GetStreams() []*StreamCount {
 		return x.Streams
 	}
 	return nil
+}
+
+func (x *ChangedBlock) GetMayHideRemoval() bool {
+	if x != nil && x.MayHideRemoval != nil {
+		return *x.MayHideRemoval
+	}
+	return false
+}
+
+func (x *ChangedBlock) GetLogsInTurn() bool {
+	if x != nil {
+		return x.LogsInTurn
+	}
+	return false
+}
+
+func (x *ChangedBlock) GetRulesChanged() bool {
+	if x != nil {
+		return x.RulesChanged
+	}
+	return false
 }
 
 // DealPart is what a committed deal did on one ledger.
@@ -364,7 +391,7 @@ type BalanceChange struct {
 	Amount int64 `protobuf:"zigzag64,2,opt,name=amount,proto3" json:"amount,omitempty"`
 	// After the change.
 	Balance uint64 `protobuf:"varint,3,opt,name=balance,proto3" json:"balance,omitempty"`
-	// Instead of those: it is no longer readable.
+	// The member may not read it now. Only a posting then has the figures.
 	Gone          bool `protobuf:"varint,4,opt,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -581,7 +608,7 @@ var File_calltree_v1_changes_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_changes_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/changes.proto\x12\vcalltree.v1\"\x9c\x02\n" +
+	"\x19calltree/v1/changes.proto\x12\vcalltree.v1\"\xa7\x03\n" +
 	"\fChangedBlock\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x12\n" +
@@ -590,7 +617,13 @@ const file_calltree_v1_changes_proto_rawDesc = "" +
 	"\x05deals\x18\x05 \x03(\v2\x15.calltree.v1.DealPartR\x05deals\x126\n" +
 	"\bbalances\x18\x06 \x03(\v2\x1a.calltree.v1.BalanceChangeR\bbalances\x12\x1a\n" +
 	"\bunjudged\x18\a \x01(\bR\bunjudged\x122\n" +
-	"\astreams\x18\b \x03(\v2\x18.calltree.v1.StreamCountR\astreams\"\xc7\x03\n" +
+	"\astreams\x18\b \x03(\v2\x18.calltree.v1.StreamCountR\astreams\x12-\n" +
+	"\x10may_hide_removal\x18\t \x01(\bH\x00R\x0emayHideRemoval\x88\x01\x01\x12 \n" +
+	"\flogs_in_turn\x18\n" +
+	" \x01(\bR\n" +
+	"logsInTurn\x12#\n" +
+	"\rrules_changed\x18\v \x01(\bR\frulesChangedB\x13\n" +
+	"\x11_may_hide_removal\"\xc7\x03\n" +
 	"\bDealPart\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\tR\x04root\x12\x1c\n" +
@@ -669,6 +702,7 @@ func file_calltree_v1_changes_proto_init() {
 	if File_calltree_v1_changes_proto != nil {
 		return
 	}
+	file_calltree_v1_changes_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

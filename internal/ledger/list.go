@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -46,7 +47,7 @@ func (l *queries) list(member string, asked *wire.ListQuery) *wire.Answer {
 		l.store.Scan(prefix, after, func(key string, stored []byte) bool {
 			value := hold.Value(stored)
 			p := l.askAbout(member, key, func() hold.Value { return value })
-			if p.failure != "" {
+			if p.failure != "" && !(asked.SkipUnjudged && l.has(rule.UnjudgedKeysSkipped)) {
 				failure = l.withheld(member, key, p, reason.ReadBarred)
 				return false
 			}

@@ -28,7 +28,7 @@ type Block struct {
 	Streams []*wire.StreamCount
 }
 
-// Piece is some or, usually, all of what one deal did. The last pieces of a block have no deal, and only Balances.
+// Piece is some or, usually, all of what one deal did. The last pieces of a block have no deal, and only Balances or Rights.
 type Piece struct {
 	// Deal has none of the changes.
 	Deal *wire.DealPart
@@ -39,6 +39,8 @@ type Piece struct {
 	// Events include the copies for parties.
 	Events   []*wire.Leaf
 	Balances []*Balance
+	// Rights are the members whose rights the block has changed, or Everybody. Only its very last piece has any.
+	Rights []string
 
 	changes, bytes int
 }
@@ -74,6 +76,7 @@ type reader struct {
 	balances []*Balance
 	byKey    map[string]*Balance
 	streams  []*wire.StreamCount
+	rights   []string
 }
 
 // Read returns the changes of a block, given the leaves that history keeps of it.
@@ -97,6 +100,9 @@ func Read(leaves [][]byte) (*Block, error) {
 	block := &Block{Pieces: slices.Concat(r.deals...), Streams: r.streams}
 	for some := range slices.Chunk(r.balances, pieceChanges) {
 		block.Pieces = append(block.Pieces, &Piece{Balances: some})
+	}
+	if r.rights != nil {
+		block.Pieces = append(block.Pieces, &Piece{Rights: r.rights})
 	}
 	return block, r.err
 }
@@ -138,6 +144,8 @@ func (r *reader) entry() {
 		count := new(wire.StreamCount)
 		err := count.UnmarshalVTUnsafe(r.run())
 		r.streams, r.err = append(r.streams, count), cmp.Or(r.err, err)
+	case tag == rightsTag:
+		r.rights = append(r.rights, r.name())
 	case tag == dealTag:
 		r.deal()
 	case last < 0:

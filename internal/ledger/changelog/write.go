@@ -29,6 +29,7 @@ const (
 	openedTag  = 'o' // the key of a new balance
 	postingTag = 'p' // the place of a posting among the block's, whose next movement this is
 	streamTag  = 's' // an encoded wire.StreamCount
+	rightsTag  = 'g' // a member whose rights the block has changed, or Everybody
 )
 
 // A record's flags.
@@ -105,6 +106,12 @@ func recordOf(value hold.Value) []byte {
 func (w *Writer) Post(posting int) {
 	w.log = binary.AppendUvarint(append(w.log, postingTag), uint64(posting))
 }
+
+// Everybody stands for a member's name where a contract has changed.
+const Everybody = ""
+
+// Rights notes that the block has changed what a member may read.
+func (w *Writer) Rights(member string) { w.log = appendRun(append(w.log, rightsTag), member) }
 
 // Stream notes how far the streams with a peer have come. It follows the block's deals.
 func (w *Writer) Stream(count *wire.StreamCount) {

@@ -39,7 +39,7 @@ type RecordChange struct {
 	Gone  bool            `json:"gone,omitempty"`
 }
 
-// BalanceChange has an amount only in a deal, and no balance if it is gone.
+// BalanceChange has an amount only in a deal. Gone says that it may not be read, and only a deal's then has a balance.
 type BalanceChange struct {
 	Key     string `json:"key"`
 	Amount  *int64 `json:"amount,omitempty"`
@@ -82,7 +82,7 @@ func ofDeal(deal *client.Deal) Deal {
 		shown.Records = append(shown.Records, RecordChange{r.Key, r.JSON, r.JSON == nil})
 	}
 	for _, p := range deal.Postings {
-		shown.Postings = append(shown.Postings, BalanceChange{Key: p.Key, Amount: &p.Amount, Balance: &p.Balance})
+		shown.Postings = append(shown.Postings, BalanceChange{Key: p.Key, Amount: &p.Amount, Balance: &p.Balance, Gone: p.Gone})
 	}
 	for _, e := range deal.Events {
 		shown.Events = append(shown.Events, DealEvent(e))

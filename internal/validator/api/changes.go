@@ -257,10 +257,10 @@ func (p *changePage) show(block *changedBlock, first, end uint32) {
 	}
 	streams := p.asked.Streams && p.key == ""
 	if streams {
-		shown.Streams = block.Streams
+		shown.Streams, shown.LogsInTurn = block.Streams, rule.RootsTakeTurnsAtLogs.In(header.Format())
 	}
 	p.page.Next, p.quiet = &wire.Position{Height: header.Height, Index: n}, shown
-	if streams || shown.Unjudged || len(shown.Deals)+len(shown.Balances) > 0 {
+	if streams || shown.Unjudged || shown.RulesChanged || len(shown.Deals)+len(shown.Balances) > 0 {
 		p.page.Blocks, p.quiet = append(p.page.Blocks, shown), nil
 		p.shown += changedBlockBytes + (&wire.ChangedBlock{Streams: shown.Streams}).SizeVT()
 	}

@@ -26,14 +26,17 @@ type sight struct {
 	// fingerprint changes whenever a key may become readable, or cease to be, without a write.
 	fingerprint []byte
 	statements  map[string]verdict
-	// unjudged is set once something in the present piece has had no verdict.
-	unjudged bool
+	// balances has the read rule's verdicts that do not depend on the amount.
+	balances map[string]verdict
+	// unjudged is set once something in the present piece has had no verdict, and unsure if that may have been a readable record.
+	unjudged, unsure bool
 }
 
 type verdict struct{ allowed, judged bool }
 
 func newSight(view *ledger.View, who viewer, reader ledger.Reader, key string) *sight {
-	rules := fmt.Appendln(nil, who.name, who.seesAll, who.scope.Whole(), who.scope.Delegate().GetReads())
+	seesAll := who.seesAll || view.Members[who.name].GetAuditor()
+	rules := fmt.Appendln(nil, who.name, seesAll, who.scope.Whole(), who.scope.Delegate().GetReads())
 	for _, name := range slices.Sorted(maps.Keys(view.Sources)) {
 		rules = fmt.Appendln(rules, name, view.Sources[name].Version)
 	}
@@ -42,14 +45,14 @@ func newSight(view *ledger.View, who viewer, reader ledger.Reader, key string) *
 	}
 	digest := sha256.Sum256(rules)
 	return &sight{
-		who: who, reader: reader, key: key, fingerprint: digest[:fingerprintBytes], statements: map[string]verdict{},
-		seesAll: who.seesAll || view.Members[who.name].GetAuditor(),
+		who: who, reader: reader, key: key, fingerprint: digest[:fingerprintBytes], seesAll: seesAll,
+		statements: map[string]verdict{}, balances: map[string]verdict{},
 	}
 }
 
 // see adds what may be seen of a piece to a block, and returns the size of that.
 func (s *sight) see(piece *changelog.Piece, block *wire.ChangedBlock) (bytes int) {
-	s.unjudged = false
+	s.unjudged, s.unsure = false, false
 	if part := s.partOf(piece); part != nil {
 		block.Deals, bytes = append(block.Deals, part), part.SizeVT()
 	}
@@ -58,7 +61,12 @@ func (s *sight) see(piece *changelog.Piece, block *wire.ChangedBlock) (bytes int
 			block.Balances, bytes = append(block.Balances, change), bytes+change.SizeVT()
 		}
 	}
-	block.Unjudged = block.Unjudged || s.unjudged
+	if s.key == "" && (slices.Contains(piece.Rights, changelog.Everybody) || slices.Contains(piece.Rights, s.who.name)) {
+		block.RulesChanged = true
+	}
+	if s.unjudged {
+		block.Unjudged, block.MayHideRemoval = true, new(block.GetMayHideRemoval() || s.unsure)
+	}
 	return bytes
 }
 
@@ -84,7 +92,15 @@ func (s *sight) readsRecord(key string, json []byte) bool {
 }
 
 func (s *sight) readsBalance(key string, amount uint64) bool {
-	return s.heed(s.reader.MayRead(key, func() hold.Value { return hold.Balance(int64(amount)) }))
+	v, known := s.balances[key]
+	if !known {
+		looked := false
+		v.allowed, v.judged = s.reader.MayRead(key, func() hold.Value { looked = true; return hold.Balance(int64(amount)) })
+		if !looked {
+			s.balances[key] = v
+		}
+	}
+	return s.heed(v.allowed, v.judged)
 }
 
 // readBefore reports whether the record that a write has replaced was readable. If the log had no room for that record, only a
@@ -95,6 +111,7 @@ func (s *sight) readBefore(record *changelog.Record) bool {
 	}
 	looked := false
 	allowed, judged := s.reader.MayRead(record.Key, func() hold.Value { looked = true; return nil })
+	s.unsure = s.unsure || looked
 	return s.heed(allowed && !looked, judged && !looked)
 }
 
@@ -139,8 +156,12 @@ func (s *sight) records(piece *changelog.Piece) (changes []*wire.RecordChange) {
 
 func (s *sight) postings(piece *changelog.Piece) (changes []*wire.BalanceChange) {
 	for _, posting := range piece.Postings {
-		if s.key == "" && s.who.scope.Reads(posting.Key) && s.seesStatement(posting.Key) {
+		switch {
+		case s.key != "" || !s.who.scope.Reads(posting.Key) || !s.seesStatement(posting.Key):
+		case s.seesAll || s.readsBalance(posting.Key, posting.Balance):
 			changes = append(changes, posting)
+		default:
+			changes = append(changes, &wire.BalanceChange{Key: posting.Key, Amount: posting.Amount, Balance: posting.Balance, Gone: true})
 		}
 	}
 	return changes

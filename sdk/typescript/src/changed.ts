@@ -36,7 +36,8 @@ export interface Deal {
   call?: { method: string; args: Json; result: Json; ledgers: string[] };
   /** A record is gone if the signer could read it before, and it has been deleted or is no longer readable. */
   records: { key: string; value?: Json; gone: boolean }[];
-  postings: { key: string; amount: bigint; balance: bigint }[];
+  /** A balance is gone if the signer may see its statement, but a read or a listing would not show it. */
+  postings: { key: string; amount: bigint; balance: bigint; gone?: true }[];
   events: { contract: string; name: string; data: Json }[];
 }
 
@@ -58,7 +59,9 @@ export function extend(block: ChangedBlock, ledger: string, more: wire.ChangedBl
         ...(json.length > 0 && { value: decodeJson(json) }),
       });
     }
-    for (const { key, amount, balance } of part.postings) deal.postings.push({ key: `${ledger}/${key}`, amount, balance });
+    for (const { key, amount, balance, gone } of part.postings) {
+      deal.postings.push({ key: `${ledger}/${key}`, amount, balance, ...(gone && { gone }) });
+    }
     for (const { contract, name, data } of part.events) deal.events.push({ contract, name, data: decodeJson(data) });
   }
   for (const { key, balance, gone } of more.balances) block.balances.push({ key: `${ledger}/${key}`, ...(!gone && { balance }) });

@@ -50,6 +50,7 @@ export class Changes {
   #rules: string;
   /** Set while the place may still move up to what the validators keep. */
   #anywhere = false;
+  readonly #resumes: boolean;
   /** The next block, if a page has ended in it. */
   #begun?: { block: ChangedBlock; at: Cursor; rules: string };
   /** The ledger's height when the reading began. */
@@ -65,6 +66,7 @@ export class Changes {
   ) {
     const from = options.from === undefined || options.from === "now" ? "0" : options.from;
     [this.#from, this.#rules] = [parseCursor(from), rulesOf(from)];
+    this.#resumes = this.#from[0] > 0n;
     this.#head = new Head(asker, (validator, signal) => this.#relay.healthOf(validator, signal));
   }
 
@@ -134,7 +136,9 @@ export class Changes {
         this.#begun = { block, at: [placeOf(page.next), mark, cuts], rules };
         break;
       }
-      if (this.#rules && this.#rules !== rules) block.listAgain = "rules_changed";
+      // Only one who resumes at a cursor may have a copy by earlier rules than those at the beginning.
+      const marked = next.rulesChanged && (this.#resumes || height > this.#height);
+      if (marked || (this.#rules && this.#rules !== rules)) block.listAgain = "rules_changed";
       this.#from = [placeOf({ height, index: endOfBlock }), mark, cuts];
       [this.#rules, this.#begun, this.#anywhere] = [rules, undefined, false];
       whole.push(block);

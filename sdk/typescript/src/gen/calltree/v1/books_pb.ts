@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/books.proto.
  */
 export const file_calltree_v1_books: GenFile = /*@__PURE__*/
-  fileDesc("ChdjYWxsdHJlZS92MS9ib29rcy5wcm90bxILY2FsbHRyZWUudjEidgoHUG9zdGluZxILCgNrZXkYASABKAkSDgoGbnVtYmVyGAIgASgEEhMKB2VhcmxpZXIYAyADKARCAhAAEg8KB29wZW5pbmcYBCABKAQSKAoJbW92ZW1lbnRzGAUgAygLMhUuY2FsbHRyZWUudjEuTW92ZW1lbnQiRwoITW92ZW1lbnQSDgoGYW1vdW50GAEgASgSEgwKBHJvb3QYAiABKAkSEQoJc3VibWl0dGVyGAMgASgJEgoKAmlkGAQgASgJInUKC0JhbGFuY2VIZWFkEg4KBm1lbWJlchgBIAEoCRILCgNrZXkYAiABKAkSDwoHYmFsYW5jZRgDIAEoBBIQCghwb3N0aW5ncxgEIAEoBBITCgdlYXJsaWVyGAUgAygEQgIQABIRCglrZXB0X2Zyb20YBiABKAQiSQoJTGlzdFF1ZXJ5Eg4KBnByZWZpeBgBIAEoCRIOCgZjdXJzb3IYAiABKAwSDQoFbGltaXQYAyABKA0SDQoFa2luZHMYECABKAgiRAoITGlzdFBhZ2USKAoHZW50cmllcxgBIAMoCzIXLmNhbGx0cmVlLnYxLlN0YXRlRW50cnkSDgoGY3Vyc29yGAIgASgMIjgKClN0YXRlRW50cnkSCwoDa2V5GAEgASgJEgwKBGpzb24YAiABKAwSDwoHYmFsYW5jZRgQIAEoCEIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
+  fileDesc("ChdjYWxsdHJlZS92MS9ib29rcy5wcm90bxILY2FsbHRyZWUudjEidgoHUG9zdGluZxILCgNrZXkYASABKAkSDgoGbnVtYmVyGAIgASgEEhMKB2VhcmxpZXIYAyADKARCAhAAEg8KB29wZW5pbmcYBCABKAQSKAoJbW92ZW1lbnRzGAUgAygLMhUuY2FsbHRyZWUudjEuTW92ZW1lbnQiRwoITW92ZW1lbnQSDgoGYW1vdW50GAEgASgSEgwKBHJvb3QYAiABKAkSEQoJc3VibWl0dGVyGAMgASgJEgoKAmlkGAQgASgJInUKC0JhbGFuY2VIZWFkEg4KBm1lbWJlchgBIAEoCRILCgNrZXkYAiABKAkSDwoHYmFsYW5jZRgDIAEoBBIQCghwb3N0aW5ncxgEIAEoBBITCgdlYXJsaWVyGAUgAygEQgIQABIRCglrZXB0X2Zyb20YBiABKAQiYAoJTGlzdFF1ZXJ5Eg4KBnByZWZpeBgBIAEoCRIOCgZjdXJzb3IYAiABKAwSDQoFbGltaXQYAyABKA0SDQoFa2luZHMYECABKAgSFQoNc2tpcF91bmp1ZGdlZBgRIAEoCCJECghMaXN0UGFnZRIoCgdlbnRyaWVzGAEgAygLMhcuY2FsbHRyZWUudjEuU3RhdGVFbnRyeRIOCgZjdXJzb3IYAiABKAwiOAoKU3RhdGVFbnRyeRILCgNrZXkYASABKAkSDAoEanNvbhgCIAEoDBIPCgdiYWxhbmNlGBAgASgIQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z");
 
 /**
  * Posting is changes that one block made to one balance. A balance's postings are numbered and linked, so none can be left
@@ -181,6 +181,13 @@ export type ListQuery = Message<"calltree.v1.ListQuery"> & {
    * @generated from field: bool kinds = 16;
    */
   kinds: boolean;
+
+  /**
+   * From format 8: a key on which the read rule fails is passed over, and does not fail the listing.
+   *
+   * @generated from field: bool skip_unjudged = 17;
+   */
+  skipUnjudged: boolean;
 };
 
 /**

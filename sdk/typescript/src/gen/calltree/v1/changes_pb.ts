@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/changes.proto.
  */
 export const file_calltree_v1_changes: GenFile = /*@__PURE__*/
-  fileDesc("ChljYWxsdHJlZS92MS9jaGFuZ2VzLnByb3RvEgtjYWxsdHJlZS52MSLcAQoMQ2hhbmdlZEJsb2NrEg4KBmhlaWdodBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEgwKBG1hcmsYAyABKAwSDAoEY3V0cxgEIAEoDRIkCgVkZWFscxgFIAMoCzIVLmNhbGx0cmVlLnYxLkRlYWxQYXJ0EiwKCGJhbGFuY2VzGAYgAygLMhouY2FsbHRyZWUudjEuQmFsYW5jZUNoYW5nZRIQCgh1bmp1ZGdlZBgHIAEoCBIpCgdzdHJlYW1zGAggAygLMhguY2FsbHRyZWUudjEuU3RyZWFtQ291bnQizwIKCERlYWxQYXJ0Eg0KBWluZGV4GAEgASgNEgwKBHJvb3QYAiABKAkSEQoJcmVmZXJlbmNlGA8gASgMEhEKCXN1Ym1pdHRlchgDIAEoCRIKCgJpZBgEIAEoCRIPCgdzaWduZXJzGAUgAygJEg4KBm1ldGhvZBgGIAEoCRIMCgRhcmdzGAcgASgMEg4KBnJlc3VsdBgIIAEoDBIPCgdsZWRnZXJzGAkgAygJEioKB3JlY29yZHMYCiADKAsyGS5jYWxsdHJlZS52MS5SZWNvcmRDaGFuZ2USLAoIcG9zdGluZ3MYCyADKAsyGi5jYWxsdHJlZS52MS5CYWxhbmNlQ2hhbmdlEiYKBmV2ZW50cxgMIAMoCzIWLmNhbGx0cmVlLnYxLkRlYWxFdmVudBINCgViYXRjaBgNIAEoBBINCgVsb2NhbBgOIAEoCEoECDIQMyI7CgxSZWNvcmRDaGFuZ2USCwoDa2V5GAEgASgJEgwKBGpzb24YAiABKAwSEAoIbG9nX2hlYWQYAyABKAgiSwoNQmFsYW5jZUNoYW5nZRILCgNrZXkYASABKAkSDgoGYW1vdW50GAIgASgSEg8KB2JhbGFuY2UYAyABKAQSDAoEZ29uZRgEIAEoCCI5CglEZWFsRXZlbnQSEAoIY29udHJhY3QYASABKAkSDAoEbmFtZRgCIAEoCRIMCgRkYXRhGAMgASgMInQKC1N0cmVhbUNvdW50Eg4KBmxlZGdlchgBIAEoCRIMCgRzZW50GAIgASgEEhAKCHJlY2VpdmVkGAMgASgEEg8KB2NvbW1pdHMYBCABKAQSEAoIZXhwZWxsZWQYBSABKAgSEgoJbGV2ZWxsaW5nGOEBIAEoCEIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
+  fileDesc("ChljYWxsdHJlZS92MS9jaGFuZ2VzLnByb3RvEgtjYWxsdHJlZS52MSK9AgoMQ2hhbmdlZEJsb2NrEg4KBmhlaWdodBgBIAEoBBIPCgd0aW1lX21zGAIgASgDEgwKBG1hcmsYAyABKAwSDAoEY3V0cxgEIAEoDRIkCgVkZWFscxgFIAMoCzIVLmNhbGx0cmVlLnYxLkRlYWxQYXJ0EiwKCGJhbGFuY2VzGAYgAygLMhouY2FsbHRyZWUudjEuQmFsYW5jZUNoYW5nZRIQCgh1bmp1ZGdlZBgHIAEoCBIpCgdzdHJlYW1zGAggAygLMhguY2FsbHRyZWUudjEuU3RyZWFtQ291bnQSHQoQbWF5X2hpZGVfcmVtb3ZhbBgJIAEoCEgAiAEBEhQKDGxvZ3NfaW5fdHVybhgKIAEoCBIVCg1ydWxlc19jaGFuZ2VkGAsgASgIQhMKEV9tYXlfaGlkZV9yZW1vdmFsIs8CCghEZWFsUGFydBINCgVpbmRleBgBIAEoDRIMCgRyb290GAIgASgJEhEKCXJlZmVyZW5jZRgPIAEoDBIRCglzdWJtaXR0ZXIYAyABKAkSCgoCaWQYBCABKAkSDwoHc2lnbmVycxgFIAMoCRIOCgZtZXRob2QYBiABKAkSDAoEYXJncxgHIAEoDBIOCgZyZXN1bHQYCCABKAwSDwoHbGVkZ2VycxgJIAMoCRIqCgdyZWNvcmRzGAogAygLMhkuY2FsbHRyZWUudjEuUmVjb3JkQ2hhbmdlEiwKCHBvc3RpbmdzGAsgAygLMhouY2FsbHRyZWUudjEuQmFsYW5jZUNoYW5nZRImCgZldmVudHMYDCADKAsyFi5jYWxsdHJlZS52MS5EZWFsRXZlbnQSDQoFYmF0Y2gYDSABKAQSDQoFbG9jYWwYDiABKAhKBAgyEDMiOwoMUmVjb3JkQ2hhbmdlEgsKA2tleRgBIAEoCRIMCgRqc29uGAIgASgMEhAKCGxvZ19oZWFkGAMgASgIIksKDUJhbGFuY2VDaGFuZ2USCwoDa2V5GAEgASgJEg4KBmFtb3VudBgCIAEoEhIPCgdiYWxhbmNlGAMgASgEEgwKBGdvbmUYBCABKAgiOQoJRGVhbEV2ZW50EhAKCGNvbnRyYWN0GAEgASgJEgwKBG5hbWUYAiABKAkSDAoEZGF0YRgDIAEoDCJ0CgtTdHJlYW1Db3VudBIOCgZsZWRnZXIYASABKAkSDAoEc2VudBgCIAEoBBIQCghyZWNlaXZlZBgDIAEoBBIPCgdjb21taXRzGAQgASgEEhAKCGV4cGVsbGVkGAUgASgIEhIKCWxldmVsbGluZxjhASABKAhCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
 
 /**
  * ChangedBlock is what one block did, as far as the member may see that.
@@ -69,6 +69,27 @@ export type ChangedBlock = Message<"calltree.v1.ChangedBlock"> & {
    * @generated from field: repeated calltree.v1.StreamCount streams = 8;
    */
   streams: StreamCount[];
+
+  /**
+   * With unjudged: that change may have taken a readable record away. If it is false, all that was left out is unreadable.
+   *
+   * @generated from field: optional bool may_hide_removal = 9;
+   */
+  mayHideRemoval?: boolean | undefined;
+
+  /**
+   * From format 8, and only with streams: the entries of each log have the order in which their deals were decided.
+   *
+   * @generated from field: bool logs_in_turn = 10;
+   */
+  logsInTurn: boolean;
+
+  /**
+   * From format 8: the block has changed a contract, or the member's role.
+   *
+   * @generated from field: bool rules_changed = 11;
+   */
+  rulesChanged: boolean;
 };
 
 /**
@@ -240,7 +261,7 @@ export type BalanceChange = Message<"calltree.v1.BalanceChange"> & {
   balance: bigint;
 
   /**
-   * Instead of those: it is no longer readable.
+   * The member may not read it now. Only a posting then has the figures.
    *
    * @generated from field: bool gone = 4;
    */
