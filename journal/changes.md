@@ -30,6 +30,8 @@ Who may read a record is a contract's rule, which may look at the record, so the
 Rows, cursors and the held deals are saved in one transaction, under an advisory lock, so a kill repeats and loses nothing. The state that already exists comes from ordinary certified listings. Those are of many heights, so that transaction stays open until the
 changes have passed the last page and every deal up to there is complete. After a cut, the same is done for that ledger, and its rows from lost blocks are deleted in the same transaction. A deal that the cut has split is half done in truth, and has its `split` event.
 
+That transaction is no longer kept open, and what is held is saved differently: see [mirror-waits.md](mirror-waits.md).
+
 ## What liars can still do
 
 f liars can delay a page by one race. They cannot add, hide or alter anything, since one of f + 1 is honest. A change has no receipt: it convinces the reader, and no third party. A liar can leak what it holds, as ever.

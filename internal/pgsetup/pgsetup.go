@@ -67,6 +67,13 @@ func (t Transaction) Options() pgx.TxOptions {
 	return pgx.TxOptions{BeginQuery: strings.Join(t.Opening(), "; ")}
 }
 
+// ProlongSilence returns a statement that adds to how long the server keeps this transaction while it waits for the client.
+func ProlongSilence(by time.Duration) string {
+	const change = "SELECT set_config('%[1]s', " +
+		"(1000 * extract(epoch FROM current_setting('%[1]s')::interval) + %[2]d)::integer::text, true)"
+	return fmt.Sprintf(change, "idle_in_transaction_session_timeout", min(max(by, -time.Hour), time.Hour).Milliseconds())
+}
+
 func set(name, value string) string {
 	return fmt.Sprintf("set_config('%s', E'%s', true)", name, strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(value))
 }

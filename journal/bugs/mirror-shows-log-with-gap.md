@@ -1,12 +1,16 @@
-# A mirror shows a numbered log with a gap
+# A mirror showed a numbered log with a gap
 
-**Open. Found by** a tester of f8f3e02b.
+**Found by** a tester of f8f3e02b.
 
-**How it shows.** Entry 1 is of a deal with a ledger that is down, and entry 2 of a local deal. The mirror shows entry 2 and the length 2, with no
-entry 1. A program that reads on from the last number skips that entry for good.
+**How it showed.** Entry 1 was of a deal with a ledger that was down, and entry 2 of a local deal. The mirror showed entry 2 and the length 2, with no
+entry 1.
 
-**Cause.** `holdDependents`, in `internal/ops/mirror/sieve.go`, passes over a log's head, so that a busy log is not held for ever.
+**Cause.** The sieve passed over a log's head, since in format 7 an earlier entry may be that of a later deal, and such waits could chain for ever.
 
-**A fix to try.** Show as the length only the last number before the first entry that is held.
+**Fix.** In format 8 roots take turns at a log, so a deal waits for those of all earlier entries. In format 7 it waits for those that are incomplete
+or were decided before it, which cannot chain. Showing the deal and keeping only its entry back was the other choice, but that shows half of a deal.
 
-**Test.** `tools/faults/mirror-shows-log-with-gap.sh` is expected to fail.
+**Cost.** While a ledger is down, every deal that appends after a held one is held too. In format 7, an entry whose deal is complete, is held, and was
+decided after that of a higher number can still leave a gap.
+
+**Test.** `TestALaterEntryOfALogWaitsForOneThatIsHeld`, the seeded test of a mirror's life, and `mirror-shows-log-with-gap.sh`.

@@ -1,12 +1,15 @@
-# A thousand held deals stop a mirror
+# A thousand held deals stopped a mirror
 
-**Open. Found by** a tester of f8f3e02b.
+**Found by** a tester of f8f3e02b.
 
-**How it shows.** A mirror is off for 1,600 deals, one to a block, and one of their ledgers then goes down. The mirror stops reading the healthy
-ledger at about 1,000 held deals, in silence. The manual says 100,000.
+**How it showed.** With one deal to a block, the mirror stopped reading a healthy ledger at about 1,000 held deals, in silence. The manual said
+100,000.
 
-**Cause.** `wants`, in `internal/ops/mirror/sieve.go`, counts each block with commits on their way as 100 parts, since each part scans all of those.
+**Cause.** Each block with commits on their way counted as 100 parts, since each part scanned all of those.
 
-**A fix to try.** Look them up by binary search, and drop the weight.
+**Fix.** They are found by binary search, and count as the 512 bytes that they take. A mirror that is full says so.
 
-**Test.** `tools/faults/thousand-held-deals-stop-mirror.sh` is expected to fail.
+**Cost.** An index that is made again whenever those blocks change.
+
+**Test.** `TestDealsInBlocksOfTheirOwnDoNotFillTheSieve`, and `thousand-held-deals-stop-mirror.sh`. The later deal of that script appended to the same
+log as the held ones, and so could be shown only with [a gap](mirror-shows-log-with-gap.md). It now has a log of its own.

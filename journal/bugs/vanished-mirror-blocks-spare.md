@@ -12,6 +12,6 @@ No mirror waits for the lock any more, so a spare is always free to watch.
 
 **Cost.** A mirror that is paused for 5 s does its open transaction again, which may be a whole listing.
 
-**Limit.** A mirror that freezes in the middle of sending a statement, with no spare of the same role, keeps the locks on its own tables until it wakes or is killed.
+**Since then,** no transaction is open while a mirror waits, and the server [ends a frozen one](frozen-mirror-keeps-locks.md) by itself.
 
 **Test.** `TestOutsideASpareTakesOverFromAFrozenMirror`, and the two others in `turn_test.go`. In `tools/faults/vanished-mirror-blocks-spare.sh`, the spare now takes over after 8 s.

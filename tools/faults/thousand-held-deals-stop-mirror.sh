@@ -1,11 +1,12 @@
 #!/bin/bash
 # A mirror is off while 1,600 deals commit one after another. One of their two ledgers then goes down. When the mirror is back, it shows
 # nothing more of the healthy ledger, though changes.md says that this takes 100,000 held deals. CONTROL=1: the same deals share blocks.
+# The later deal has a log of its own, since an entry after the held ones would rightly wait for them.
 source "$(dirname "$0")/user-common.inc"
 database
 cat >book.star <<'X'
 def local(ctx):
-    ctx.append("invoices", {"id": ctx.id})
+    ctx.append("notes", {"id": ctx.id})
 def sale(ctx):
     ctx.append("invoices", {"id": ctx.id})
     ctx.call("cash/book.paid", {})

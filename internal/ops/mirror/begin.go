@@ -9,7 +9,7 @@ import (
 )
 
 // Each ledger is read from a block of its own, since they switch to format 7 and are pruned at different times. A deal that may
-// have a part before one of those blocks gets no rows in deals, events and postings. Its changes to the state still count.
+// have a part before one of those blocks gets no events or postings, and is named in splits. Its changes to the state count.
 
 // beginning is the end of the first block that has been read of a ledger.
 type beginning struct {
@@ -68,8 +68,10 @@ func (b *beginning) firstRead(e end) uint64 {
 // noteUnread adds to a part the ledgers that may have had another part of its deal before their beginnings.
 func (s *sieve) noteUnread(p *part, sent *sending) {
 	for _, holder := range sent.Holders {
-		if l := s.Lanes[holder]; l != nil && !p.isOutOfTurn() && l.Beginning.mayHaveTaken(p, sent.Batches[holder]) {
-			p.Unread = with(p.Unread, holder)
+		l := s.Lanes[holder]
+		if l != nil && !p.isOutOfTurn() && l.Beginning.mayHaveTaken(p, sent.Batches[holder]) && !slices.Contains(p.Unread, holder) {
+			p.Unread = append(p.Unread, holder)
+			p.alter()
 		}
 	}
 }
@@ -81,34 +83,24 @@ func with(names []string, name string) []string {
 	return append(names, name)
 }
 
-// beginsTooLate reports whether a deal that is complete may have a part that has not been read.
-func (s *sieve) beginsTooLate(d deal) bool {
+// unreadOf returns the ledgers on which a deal that is complete may have a part that has not been read.
+func (s *sieve) unreadOf(d deal) (unread []string) {
 	known := d.ledgers()
 	for _, p := range d {
 		if root := s.Lanes[p.Root]; root != nil && !d.isOn(p.Root) && root.Beginning.mayHaveSent(p) {
-			return true
+			unread = with(unread, p.Root)
 		}
 		for _, ledger := range p.Unread {
 			if !d.isOn(ledger) && (known == nil || slices.Contains(known, ledger)) {
-				return true
+				unread = with(unread, ledger)
 			}
 		}
 	}
-	return false
+	return unread
 }
 
-// skip begins a ledger again after a gap. Its held parts would give the tables figures from before that.
-func (s *sieve) skip(ledger string) {
-	dropped := map[string]bool{}
-	for _, p := range s.Lanes[ledger].Held {
-		dropped[p.Reference] = true
-	}
-	*s.Lanes[ledger] = *newLane()
-	for _, l := range s.Lanes {
-		for _, p := range l.Held {
-			if dropped[p.Reference] {
-				p.Unread = with(p.Unread, ledger)
-			}
-		}
-	}
+// skip begins a ledger again after a gap. What is held from before that is still shown.
+func (l *lane) skip() {
+	l.relist()
+	*l = lane{Held: l.Held, Sendings: l.Sendings, Taken: l.Taken, LostFrom: l.LostFrom, figures: l.figures, Unsure: true}
 }

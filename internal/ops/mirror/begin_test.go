@@ -40,8 +40,13 @@ func started(height uint64, id, root string, batch uint64, ledgers ...string) cl
 func (r reading) stores(want string) {
 	r.Helper()
 	var got []string
-	for _, p := range r.sift().parts {
-		got = append(got, p.ID+"@"+p.Ledger)
+	out := r.sift()
+	for _, p := range out.parts {
+		if unread := out.leftOut[p.Reference]; unread != nil {
+			got = append(got, fmt.Sprint(p.ID, "-without", unread))
+		} else {
+			got = append(got, p.ID+"@"+p.Ledger)
+		}
 	}
 	slices.Sort(got)
 	if strings.Join(got, " ") != want {
@@ -59,7 +64,7 @@ func TestADealFromBeforeOneOfItsLedgersBeginsIsLeftOut(t *testing.T) {
 	r.block("c", 12, counts{{Ledger: "a", Received: 4}}, started(11, "signed", "a", 3), started(12, "to-c", "a", 4))
 	r.stores("signed@a signed@c to-c@a to-c@c")
 	r.block("b", 20, counts{{Ledger: "a", Sent: 3, Received: 3}})
-	r.stores("")
+	r.stores("from-b-without[b] to-b-without[b]")
 
 	r.block("a", 21, counts{{Ledger: "b", Sent: 4, Commits: 4, Received: 3}, {Ledger: "c", Sent: 4}}, started(21, "later", "a", 0))
 	r.block("b", 21, counts{{Ledger: "a", Sent: 3, Received: 4}})
@@ -71,10 +76,10 @@ func TestABeginningAtACutHasTheCountsOfTheNextBlock(t *testing.T) {
 	r.block("b", 1, counts{{Ledger: "a", Received: 5}}, started(1, "old", "a", 5))
 	r.block("a", 10, nil)
 	r.block("a", 11, counts{{Ledger: "b", Sent: 5}})
-	r.stores("")
+	r.stores("old-without[a]")
 }
 
-func TestADealThatLosesAHeldPartToPruningIsLeftOut(t *testing.T) {
+func TestPruningLosesNoPartThatIsHeld(t *testing.T) {
 	r := newReading(t, "a", "b", "c")
 	writes := func(deal client.Deal) client.Deal {
 		deal.Records = []client.RecordChange{{Key: "a/hot"}}
@@ -84,9 +89,9 @@ func TestADealThatLosesAHeldPartToPruningIsLeftOut(t *testing.T) {
 	r.block("a", 2, counts{{Ledger: "b", Sent: 1, Commits: 1}, {Ledger: "c", Sent: 1}}, writes(started(2, "second", "a", 0)))
 	r.block("b", 1, counts{{Ledger: "a", Received: 1}}, started(2, "second", "a", 1))
 	r.stores("")
-	r.skip("b")
+	r.Lanes["b"].skip()
 	r.block("c", 1, counts{{Ledger: "a", Received: 1}})
-	r.stores("first@a")
+	r.stores("first@a second@a second@b")
 }
 
 func TestAPartThatIsAppliedAgainIsNeverLeftOut(t *testing.T) {

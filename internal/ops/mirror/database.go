@@ -1,13 +1,12 @@
 package mirror
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	_ "embed"
-	"encoding/gob"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -19,9 +18,13 @@ import (
 //go:embed schema.sql
 var schema string
 
-// layout is the version of the tables and of the saved sieve. Members run mirrors of this one, and may replicate their tables to
-// servers that a changed column would stop. testdata has such a mirror, which must go on.
-const layout = 2
+//go:embed working.sql
+var workingTables string
+
+// layout is the version of the tables and of the saved sieve. The released one lacks the working tables, and has all that is held
+// in its progress. Members may replicate their tables to servers that a changed column would stop, so no column has changed.
+// testdata has a released mirror, which must go on.
+const releasedLayout, layout = 2, 3
 
 // errUnsuitable marks a database that cannot have this mirror.
 var errUnsuitable = errors.New("the database cannot be used")
@@ -34,8 +37,10 @@ type database struct {
 	patience patience
 	// turn is that of the table mirror, as the statements so far will leave it.
 	turn int64
-	// careful is set once a row has been refused. It costs savepoints, with which such rows are found.
+	// careful is set once a row has been refused.
 	careful bool
+	// isReleased is set if the tables had the released layout when they were loaded.
+	isReleased bool
 	// hasLacked is set once the table lacking may have rows.
 	hasLacked bool
 	// next has yet to be sent. inTransaction is as that will leave it.
@@ -47,8 +52,6 @@ type database struct {
 	// These are set once a transaction has committed, and once another mirror's has been ended.
 	committed, evicted bool
 
-	// using is held while a statement of a script, or any other in its transaction, may be on the connection.
-	using   sync.Mutex
 	running sync.WaitGroup
 	failure error
 }
@@ -62,8 +65,6 @@ func (d *database) send(ctx context.Context) error {
 	d.next = nil
 	ends := !d.inTransaction
 	d.running.Go(func() {
-		d.using.Lock()
-		defer d.using.Unlock()
 		d.failure = sent.run(ctx, link{d.conn.PgConn(), d.patience.limit(time.Now())})
 		d.committed = d.committed || ends && d.failure == nil
 	})
@@ -98,18 +99,23 @@ func (d *database) create(ctx context.Context, consortium, member string) error 
 			return err
 		}
 		var encoding string
-		var hasSchema, hasTables bool
+		var hasSchema, hasTables, hasWorking bool
 		const look = `SELECT current_setting('server_encoding'), EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
-			EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'mirror')`
-		if err := tx.QueryRow(ctx, look, d.schema).Scan(&encoding, &hasSchema, &hasTables); err != nil || hasTables {
+			EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'mirror'),
+			EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'mirror_held')`
+		if err := tx.QueryRow(ctx, look, d.schema).Scan(&encoding, &hasSchema, &hasTables, &hasWorking); err != nil || hasWorking {
+			return err
+		}
+		if hasTables {
+			_, err := tx.Exec(ctx, workingTables)
 			return err
 		}
 		if encoding != "UTF8" {
 			return fmt.Errorf("%w: its encoding is %s, and must be UTF8", errUnsuitable, encoding)
 		}
-		statements := schema
+		statements := schema + workingTables
 		if !hasSchema {
-			statements = "CREATE SCHEMA " + pgx.Identifier{d.schema}.Sanitize() + ";" + schema
+			statements = "CREATE SCHEMA " + pgx.Identifier{d.schema}.Sanitize() + ";" + statements
 		}
 		if _, err := tx.Exec(ctx, statements); err != nil {
 			return err
@@ -119,43 +125,60 @@ func (d *database) create(ctx context.Context, consortium, member string) error 
 	})
 }
 
-func (d *database) load(ctx context.Context, consortium, member string) (*sieve, error) {
-	var (
-		version                  int
-		itsConsortium, itsMember string
-		progress                 []byte
-	)
-	err := d.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
+func (d *database) load(ctx context.Context, consortium, member string) (loaded *sieve, err error) {
+	err = d.transact(ctx, func(ctx context.Context, tx pgx.Tx) error {
+		var (
+			version                  int
+			itsConsortium, itsMember string
+			progress                 []byte
+		)
 		row := tx.QueryRow(ctx, "SELECT layout, consortium, member, turn, progress FROM mirror")
-		if err := row.Scan(&version, &itsConsortium, &itsMember, &d.turn, &progress); err != nil || version != layout {
+		switch err := row.Scan(&version, &itsConsortium, &itsMember, &d.turn, &progress); {
+		case err != nil:
 			return err
+		case version != layout && version != releasedLayout:
+			return fmt.Errorf("%w: its tables have layout %d, and this release writes %d", errUnsuitable, version, layout)
+		case itsConsortium != consortium:
+			return fmt.Errorf("%w: the schema mirrors another consortium; choose another schema", errUnsuitable)
+		case itsMember != member:
+			return fmt.Errorf("%w: the schema is the mirror of %s, not %s; choose another schema", errUnsuitable, itsMember, member)
 		}
-		return tx.QueryRow(ctx, "SELECT EXISTS (TABLE lacking)").Scan(&d.hasLacked)
+		d.isReleased = version == releasedLayout
+		loaded, err = d.loadHeld(ctx, tx, progress)
+		return err
 	})
-	saved := &sieve{Lanes: map[string]*lane{}}
-	switch {
-	case err != nil:
+	return loaded, err
+}
+
+func (d *database) loadHeld(ctx context.Context, tx pgx.Tx, progress []byte) (*sieve, error) {
+	rows, _ := tx.Query(ctx, "SELECT number, content FROM mirror_held") // Its failure is that of the rows.
+	bundles, err := pgx.CollectRows(rows, pgx.RowToStructByPos[packed])
+	if err != nil {
 		return nil, err
-	case version != layout:
-		return nil, fmt.Errorf("%w: its tables have layout %d, and this release writes %d", errUnsuitable, version, layout)
-	case itsConsortium != consortium:
-		return nil, fmt.Errorf("%w: the schema mirrors another consortium; choose another schema", errUnsuitable)
-	case itsMember != member:
-		return nil, fmt.Errorf("%w: the schema is the mirror of %s, not %s; choose another schema", errUnsuitable, itsMember, member)
-	case progress != nil && gob.NewDecoder(bytes.NewReader(progress)).Decode(saved) != nil:
-		return nil, fmt.Errorf("%w: its table mirror is damaged", errUnsuitable)
 	}
-	return saved, nil
+	var turn int64
+	if err := tx.QueryRow(ctx, "SELECT turn, EXISTS (TABLE lacking) FROM mirror").Scan(&turn, &d.hasLacked); err != nil {
+		return nil, err
+	}
+	if turn != d.turn {
+		return nil, errOvertaken
+	}
+	loaded, err := unpack(progress, bundles)
+	if err != nil {
+		return nil, fmt.Errorf("%w: its table mirror or mirror_held is damaged: %w", errUnsuitable, err)
+	}
+	return loaded, nil
 }
 
 // commit saves the sieve together with all that it has let through.
 func (d *database) commit(ctx context.Context, s *sieve) error {
-	var progress bytes.Buffer
-	if err := gob.NewEncoder(&progress).Encode(s); err != nil {
+	progress, added, dropped, err := s.pack()
+	if err != nil {
 		return err
 	}
 	d.begin()
-	d.next.add("UPDATE mirror SET progress = $1", progress.Bytes())
+	d.next.bundles(added, dropped)
+	d.next.add("UPDATE mirror SET progress = $1, layout = "+strconv.Itoa(layout), progress)
 	d.next.ledgers(s.Lanes)
 	if d.hasLacked {
 		d.next.forgetProved(s.Lanes)
@@ -165,68 +188,46 @@ func (d *database) commit(ctx context.Context, s *sieve) error {
 	return d.send(ctx)
 }
 
-// forgetState deletes a ledger's records and balances, including those whose keys are quoted.
-func (d *database) forgetState(ledger string) {
-	d.begin()
-	for _, table := range []string{"records", "balances"} {
-		d.next.add(`DELETE FROM `+table+` WHERE starts_with(ltrim(key, '"'), $1)`, []byte(ledger+"/"))
+func (s *script) bundles(added []packed, dropped []int64) {
+	var gone fields
+	for _, number := range dropped {
+		gone = gone.bigint(number)
+	}
+	if len(dropped) > 0 {
+		s.add("DELETE FROM mirror_held WHERE number = ANY($1::bigint[])", gone.array(bigints, len(dropped)))
+	}
+	for i, j := range stretches(len(added), func(i int) int { return len(added[i].Content) }) {
+		s.encode(func(to *script) {
+			var numbers, contents fields
+			for _, b := range added[i:j] {
+				numbers, contents = numbers.bigint(b.Number), contents.bytes(b.Content)
+			}
+			to.insert("mirror_held", j-i, column{bigints, numbers}, column{byteas, contents})
+		})
 	}
 }
 
 // write adds what has been sifted to the tables.
 func (d *database) write(s *sifted) {
 	d.begin()
-	for _, rows := range s.rowSets() {
-		if d.careful {
-			d.next = append(d.next, statement{careful: rows})
-		} else {
-			rows.add(&d.next, indexed, 0, rows.count)
-		}
+	for ledger, height := range s.lost {
+		d.next.undo(ledger, height, slices.Contains(s.listed, ledger))
 	}
-	d.next.places(s.parts)
-	d.next.unseen(s.unseen)
+	d.next.store(s.rowSets(), d.careful)
+	d.next.places(s.parts, s.leftOut)
+	d.next.locate("unseen", s.unseen)
+	d.hasLacked = d.hasLacked || len(s.lost) > 0
 	if d.hasLacked {
 		d.next.forgetFound(s.parts)
 	}
-	d.next.lacks(s.lacks)
-	d.hasLacked = d.hasLacked || len(s.lacks) > 0
+	lacks := s.allLacks()
+	d.next.lacks(lacks)
+	d.hasLacked = d.hasLacked || len(lacks) > 0
 	d.next.adopt(s.parts)
-}
-
-// undo deletes what came from a ledger's blocks from a height on, and returns the sums of those postings. A deal stays if
-// anything else refers to it, and then has the place of one of its other rows. The ledger's records must have been forgotten.
-func (d *database) undo(ctx context.Context, ledger string, height uint64) (map[string]int64, error) {
-	if err := cmp.Or(d.send(ctx), d.wait()); err != nil {
-		return nil, err
+	for ledger, changes := range s.staged {
+		d.next.stage(ledger, changes, replacing)
 	}
-	var batch pgx.Batch
-	sums := map[string]int64{}
-	batch.Queue("DELETE FROM events WHERE ledger = $1 AND height >= $2", ledger, height)
-	batch.Queue(`WITH lost AS (DELETE FROM postings WHERE ledger = $1 AND height >= $2 RETURNING key, amount)
-		SELECT key, sum(amount)::bigint FROM lost GROUP BY key`, ledger, height).Query(func(rows pgx.Rows) error {
-		var key string
-		var sum int64
-		_, err := pgx.ForEachRow(rows, []any{&key, &sum}, func() error { sums[fromText(key)] = sum; return nil })
-		return err
-	})
-	batch.Queue(`DELETE FROM deals d WHERE ledger = $1 AND height >= $2 AND NOT EXISTS (SELECT FROM events WHERE deal = d.deal)
-		AND NOT EXISTS (SELECT FROM postings WHERE deal = d.deal) AND NOT EXISTS (SELECT FROM records WHERE deal = d.deal)`,
-		ledger, height)
-	batch.Queue(`UPDATE deals d SET (ledger, height, time) = (SELECT ledger, height, time FROM (
-			SELECT 1 AS rank, ledger, height, time FROM postings WHERE deal = d.deal UNION ALL
-			SELECT 2, ledger, height, time FROM events WHERE deal = d.deal UNION ALL
-			SELECT 3, split_part(ltrim(key, '"'), '/', 1), height, d.time FROM records WHERE deal = d.deal) AS rest
-		ORDER BY rank, ledger, height LIMIT 1) WHERE ledger = $1 AND height >= $2`, ledger, height)
-	batch.Queue(`WITH lost AS (DELETE FROM parts WHERE ledger = $1 AND height >= $2 RETURNING deal)
-		INSERT INTO lacking (deal, ledger, certain) SELECT DISTINCT deal, $1, true FROM lost
-		ON CONFLICT (deal, ledger) DO UPDATE SET certain = true, batch = NULL`, ledger, height)
-	batch.Queue(`WITH lost AS (DELETE FROM unseen WHERE ledger = $1 AND height >= $2 RETURNING deal)
-		INSERT INTO lacking (deal, ledger, certain) SELECT DISTINCT deal, $1, false FROM lost
-		WHERE NOT EXISTS (SELECT FROM parts WHERE deal = lost.deal AND ledger = $1) ON CONFLICT DO NOTHING`, ledger, height)
-	batch.Queue("DELETE FROM lacking l WHERE NOT EXISTS (SELECT FROM parts WHERE deal = l.deal)")
-	d.hasLacked = true
-	d.using.Lock()
-	defer d.using.Unlock()
-	send := func(ctx context.Context) error { return d.conn.SendBatch(ctx, &batch).Close() }
-	return sums, within(ctx, d.patience.limit(time.Now()), send)
+	for _, ledger := range s.listed {
+		d.next.publish(ledger, d.careful)
+	}
 }

@@ -125,10 +125,7 @@ func (ts tables) saveParts(parts ...*part) {
 
 func (ts tables) cut(ledger string, height uint64) {
 	ts.Helper()
-	ts.forgetState(ledger)
-	if _, err := ts.undo(ts.Context(), ledger, height); err != nil {
-		ts.Fatal(err)
-	}
+	ts.write(&sifted{lost: map[string]uint64{ledger: height}})
 	ts.saveParts()
 }
 

@@ -1,9 +1,6 @@
 package mirror
 
-import (
-	"slices"
-	"sort"
-)
+import "slices"
 
 // deal is the parts that are held of one deal on several ledgers.
 type deal []*part
@@ -22,28 +19,6 @@ func (d deal) ledgers() []string {
 	return nil
 }
 
-// sendingOf returns the root's block that has decided a part, or nil if that has not been read or is forgotten.
-func (s *sieve) sendingOf(p *part) *sending {
-	root := s.Lanes[p.Root]
-	if root == nil || p.Local {
-		return nil
-	}
-	all := root.Sendings
-	if p.Root == p.Ledger {
-		i := sort.Search(len(all), func(i int) bool { return all[i].Height >= p.Height })
-		if i < len(all) && all[i].Height == p.Height {
-			return &all[i]
-		}
-		return nil
-	}
-	for i := range all {
-		if b := all[i].Batches[p.Ledger]; b.After < p.Batch && p.Batch <= b.Last {
-			return &all[i]
-		}
-	}
-	return nil
-}
-
 // noteSendings copies to the held parts what their sendings say, before those are forgotten.
 func (s *sieve) noteSendings() {
 	for _, l := range s.Lanes {
@@ -51,11 +26,19 @@ func (s *sieve) noteSendings() {
 			if sent := s.sendingOf(p); sent != nil {
 				s.noteUnread(p, sent)
 				s.markUnproved(p, sent)
-				if len(p.Signers) == 0 {
-					p.DecidedAt, p.Holders = sent.Height, sent.Holders
-				}
+				p.noteDecision(sent)
 			}
 		}
+	}
+}
+
+func (p *part) noteDecision(sent *sending) {
+	if p.DecidedMs != sent.TimeMs || len(p.Signers) == 0 && p.DecidedAt != sent.Height {
+		p.alter()
+	}
+	p.DecidedMs = sent.TimeMs
+	if len(p.Signers) == 0 {
+		p.DecidedAt, p.Holders = sent.Height, sent.Holders
 	}
 }
 
@@ -70,8 +53,8 @@ func (s *sieve) judge(waiting map[string]bool, out *sifted) {
 		}
 	}
 	for reference, d := range deals {
-		if s.beginsTooLate(d) {
-			put(&out.leftOut, reference, true)
+		if unread := s.unreadOf(d); unread != nil {
+			put(&out.leftOut, reference, unread)
 			continue
 		}
 		if lacks := s.lacksOf(d); len(lacks) > 0 {

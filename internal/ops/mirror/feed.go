@@ -21,7 +21,7 @@ type feed struct {
 
 	mu     sync.Mutex
 	blocks []*client.ChangedBlock
-	deals  int
+	bytes  int
 	// latest is when a block was last offered, or the reading began.
 	latest time.Time
 	// err is why no more will come.
@@ -91,10 +91,10 @@ func (f *feed) add(block *client.ChangedBlock) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.latest = time.Now()
-	if len(f.blocks) >= aheadBlocks || f.deals >= aheadDeals {
+	if len(f.blocks) >= aheadBlocks || f.bytes >= aheadBytes {
 		return false
 	}
-	f.blocks, f.deals = append(f.blocks, block), f.deals+len(block.Deals)
+	f.blocks, f.bytes = append(f.blocks, block), f.bytes+memoryOf(block)
 	return true
 }
 
@@ -112,6 +112,6 @@ func (f *feed) take() ([]*client.ChangedBlock, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	blocks := f.blocks
-	f.blocks, f.deals = nil, 0
+	f.blocks, f.bytes = nil, 0
 	return blocks, f.err
 }

@@ -9,14 +9,11 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 )
 
-// fields are values in PostgreSQL's binary form, each after its length. A row of COPY and an array have them alike.
+// fields are values in PostgreSQL's binary form, each after its length. An array has them so.
 // pgx encodes only as it sends, when the database would be waiting.
 type fields []byte
 
 var postgresEpochMs = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
-
-// row begins a row of COPY.
-func (f fields) row(columns uint16) fields { return binary.BigEndian.AppendUint16(f, columns) }
 
 func (f fields) word(n uint32) fields    { return binary.BigEndian.AppendUint32(f, n) }
 func (f fields) length(n int) fields     { return f.word(uint32(n)) }
@@ -46,18 +43,8 @@ func (f fields) textOrNull(text string) fields {
 	return f.text(text)
 }
 
-// jsonb is null for no value.
-func (f fields) jsonb(value []byte) fields {
-	const version = 1
-	if len(value) == 0 {
-		return f.null()
-	}
-	value = asJSONB(value)
-	return append(append(f.length(1+len(value)), version), value...)
-}
-
-// json is jsonb for an array of texts, which the statement must cast. PostgreSQL then reads each value in the same memory,
-// where for an array of jsonb it would keep kilobytes for each until the statement ended.
+// json is null for no value. It is for an array of texts, which the statement must cast. PostgreSQL then reads each value in the
+// same memory, where for an array of jsonb it would keep kilobytes for each until the statement ended.
 func (f fields) json(value []byte) fields {
 	if len(value) == 0 {
 		return f.null()
@@ -77,7 +64,10 @@ func (f fields) uuid(reference string) fields {
 // The kinds of array.
 const (
 	texts      = pgtype.TextOID
+	byteas     = pgtype.ByteaOID
 	booleans   = pgtype.BoolOID
+	integers   = pgtype.Int4OID
+	jsons      = pgtype.JSONBOID
 	bigints    = pgtype.Int8OID
 	timestamps = pgtype.TimestamptzOID
 	uuids      = pgtype.UUIDOID

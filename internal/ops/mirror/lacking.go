@@ -64,8 +64,9 @@ func (s *sieve) markUnproved(p *part, sent *sending) {
 }
 
 func (p *part) mark(found lack) {
-	if !p.Lacks[found.Ledger].Certain {
+	if known := p.Lacks[found.Ledger]; !known.Certain && known != found {
 		put(&p.Lacks, found.Ledger, found)
+		p.alter()
 	}
 }
 
@@ -115,25 +116,25 @@ func (s *sieve) lacksOf(parts deal) []lack {
 	return slices.Collect(maps.Values(all.Lacks))
 }
 
-// unseen is a ledger that may have a part which the member cannot see, in a block up to some height.
-type unseen struct {
+// whereabouts says that a ledger has a part of a deal, or may have, in a block up to some height.
+type whereabouts struct {
 	deal, ledger string
 	height       uint64
 }
 
-// unseenOf returns nothing for a signer, whom the ledgers tell of each split.
-func (s *sieve) unseenOf(d deal) (all []unseen) {
+// unseenOf returns those of the parts that the member cannot see. A signer needs none, since the ledgers tell it of each split.
+func (s *sieve) unseenOf(d deal) (all []whereabouts) {
 	i := slices.IndexFunc(d, func(p *part) bool { return p.DecidedAt > 0 })
 	if i < 0 || slices.ContainsFunc(d, func(p *part) bool { return len(p.Signers) > 0 }) {
 		return nil
 	}
 	p := d[i]
 	if !d.isOn(p.Root) {
-		all = append(all, unseen{p.Reference, p.Root, p.DecidedAt})
+		all = append(all, whereabouts{p.Reference, p.Root, p.DecidedAt})
 	}
 	for _, holder := range p.Holders {
 		if l := s.Lanes[holder]; l != nil && !d.isOn(holder) {
-			all = append(all, unseen{p.Reference, holder, l.Cursor.Height})
+			all = append(all, whereabouts{p.Reference, holder, l.Cursor.Height})
 		}
 	}
 	return all

@@ -1,22 +1,38 @@
 package mirror
 
+import "maps"
+
 // places keeps where each part of a deal across ledgers was, since its other rows may not last until a cut.
-func (s *script) places(parts []*part) {
-	var rows fields
+func (s *script) places(parts []*part, leftOut map[string][]string) {
+	var all []whereabouts
 	for _, p := range parts {
-		if !p.Local {
-			rows = rows.row(3).uuid(p.Reference).text(p.Ledger).bigint(int64(p.Height))
+		if !p.Local && leftOut[p.Reference] == nil {
+			all = append(all, whereabouts{p.Reference, p.Ledger, p.Height})
 		}
 	}
-	s.copy("parts (deal, ledger, height)", rows)
+	s.locate("parts", all)
 }
 
-func (s *script) unseen(all []unseen) {
-	var rows fields
-	for _, u := range all {
-		rows = rows.row(3).uuid(u.deal).text(u.ledger).bigint(int64(u.height))
+func (s *script) locate(table string, all []whereabouts) {
+	var deals, ledgers, heights fields
+	for _, w := range all {
+		deals, ledgers, heights = deals.uuid(w.deal), ledgers.text(w.ledger), heights.bigint(int64(w.height))
 	}
-	s.copy("unseen (deal, ledger, height)", rows)
+	s.insert(table+" (deal, ledger, height)", len(all), column{uuids, deals}, column{texts, ledgers}, column{bigints, heights})
+}
+
+// anyPeer marks the rows of lacking that are for a deal which has been left out, and so has none in parts.
+const anyPeer = "*"
+
+// allLacks includes those of the deals that are left out.
+func (s *sifted) allLacks() map[string][]lack {
+	all := maps.Clone(s.lacks)
+	for deal, ledgers := range s.leftOut {
+		for _, ledger := range ledgers {
+			put(&all, deal, append(all[deal], lack{Ledger: ledger, End: end{Peer: anyPeer}}))
+		}
+	}
+	return all
 }
 
 // lacks passes over a part that an earlier transaction has stored.
@@ -62,9 +78,11 @@ func (s *script) forgetProved(lanes map[string]*lane) {
 			firsts, lasts = firsts.bigint(int64(l.Beginning.firstRead(e))), lasts.bigint(int64(last))
 		}
 		for _, p := range l.Held {
-			held = held.uuid(p.Reference)
+			if !p.Local {
+				held, parts = held.uuid(p.Reference), parts+1
+			}
 		}
-		n, parts = n+len(l.Reached), parts+len(l.Held)
+		n += len(l.Reached)
 	}
 	s.add(`DELETE FROM lacking l USING unnest($1::text[], $2::text[], $3::boolean[], $4::bigint[], $5::bigint[])
 			AS seen (ledger, peer, sent, first, last)

@@ -1,7 +1,8 @@
 // Package mirror keeps a member's deals, events, postings, records and balances in PostgreSQL.
 //
 // Every transaction that it commits shows each deal whole or not at all, and saves how far it has come. So after any failure it
-// simply begins again from what the database has. journal/changes.md has the reasons.
+// simply begins again from what the database has. It opens a transaction only when it has all that goes into that.
+// journal/changes.md has the reasons.
 package mirror
 
 import (
@@ -10,9 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -20,19 +19,16 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/pgsetup"
 )
 
 const (
 	// beat is the least time between two transactions.
 	beat = 50 * time.Millisecond
-	// gapForPart is about six times what the database takes to save one that is held.
+	// gapForPart is several times what it takes to sift one that is held, and to save it.
 	gapForPart = 20 * time.Microsecond
 	longestGap = 150 * time.Millisecond
 	retryAfter = time.Second
-	// A ledger is read at most this far ahead of the tables.
-	aheadBlocks, aheadDeals = 500, 10_000
 )
 
 // Source is the part of a client that a mirror uses.
@@ -63,6 +59,9 @@ type Config struct {
 	Alone []string
 	// Note is told what the user should know. It is called on several goroutines.
 	Note func(format string, args ...any)
+
+	// room is as in a sieve.
+	room int
 }
 
 // Run mirrors until the context ends, or something fails that waiting cannot put right.
@@ -140,8 +139,10 @@ type pass struct {
 	unsaved, level bool
 	// These are set once the user has been told that some deals are left out, and that the mirror is up to date.
 	leavesOut, saidLevel bool
-	// heard is when a ledger last gave a block, a listing or word of a cut.
-	heard time.Time
+	// full has the ledgers of which the user has been told that they wait for room.
+	full map[string]bool
+	// saved is when the last transaction was sent.
+	saved time.Time
 	// looked is when silent ledgers were last looked for.
 	looked time.Time
 }
@@ -154,18 +155,20 @@ func (p *pass) run(ctx context.Context) error {
 	if err := p.open(ctx); err != nil {
 		return err
 	}
-	p.readers.Go(func() { p.db.keepAlive(ctx) })
 	for ctx.Err() == nil {
 		began := time.Now()
-		if err := p.step(ctx); err != nil || p.level && p.Once {
+		if err := p.step(ctx); err != nil {
 			return err
+		}
+		if p.level && p.Once {
+			return p.sieve.unlistable()
 		}
 		sleep(ctx, p.gap()-time.Since(began))
 	}
 	return context.Cause(ctx)
 }
 
-// gap is the time between two transactions. Each saves all that is held back, so there are fewer when that is much.
+// gap is the time between two transactions. Each sifts all that is held back, so there are fewer when that is much.
 func (p *pass) gap() time.Duration {
 	gap := beat
 	for _, l := range p.sieve.Lanes {
@@ -189,8 +192,11 @@ func (p *pass) open(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	p.sieve.partial = p.Partial
-	for name := range p.sieve.Lanes {
+	p.sieve.partial, p.sieve.room = p.Partial, p.room
+	for name, l := range p.sieve.Lanes {
+		if p.db.isReleased { // An upgrade or a change of role may have left its records and balances wrong.
+			l.relist()
+		}
 		if !slices.Contains(p.Ledgers(), name) {
 			return fmt.Errorf("%w: the schema also mirrors %s, which cannot be left out; choose another schema", errUnsuitable, name)
 		}
@@ -198,49 +204,52 @@ func (p *pass) open(ctx context.Context) (err error) {
 	return nil
 }
 
-// step takes what has been read, and commits if the tables are then whole.
+// step takes what has been read, and commits what may be shown.
 func (p *pass) step(ctx context.Context) error {
+	p.heedSilence(ctx)
 	for _, ledger := range p.Ledgers() {
 		if err := p.take(ctx, ledger); err != nil {
 			return err
 		}
 	}
-	p.heedSilence(ctx)
-	caughtUp := true
-	for _, l := range p.sieve.Lanes {
-		caughtUp = caughtUp && (l.caughtUp || l.gone)
-	}
-	if p.db.inTransaction && time.Since(p.heard) > cutOffAfter {
-		return errCutOff
+	for _, ledger := range p.Ledgers() {
+		if err := p.list(ctx, ledger); err != nil {
+			return err
+		}
 	}
 	if !p.unsaved {
 		return p.db.wait()
 	}
-	// A long history is saved in parts, with no records or balances. The transaction that lists those may then be short.
-	p.sieve.Begun = p.sieve.Begun || caughtUp
-	if err := p.listAll(ctx); err != nil {
-		return err
-	}
 	through := p.sieve.sift()
 	p.db.write(through)
-	if len(through.leftOut) > 0 && !p.leavesOut {
-		p.leavesOut = true
-		p.Note("Deals that may have a part from before another ledger's first changes are left out. Records and balances count them.")
-	}
-	if p.sieve.Begun && !p.sieve.whole() {
-		return p.db.send(ctx)
-	}
 	if err := p.db.commit(ctx, p.sieve); err != nil {
 		return err
 	}
-	if caughtUp && !p.level {
-		if err := p.db.wait(); err != nil {
-			return err
-		}
+	p.unsaved, p.saved = false, time.Now()
+	return p.report(through)
+}
+
+// report tells the user what a transaction has achieved, once that has committed.
+func (p *pass) report(through *sifted) error {
+	wasLevel, firstLeftOut := p.level, len(through.leftOut) > 0 && !p.leavesOut
+	p.level = p.sieve.isLevel()
+	if !firstLeftOut && len(through.listed) == 0 && (wasLevel || !p.level) {
+		return nil
+	}
+	if err := p.db.wait(); err != nil {
+		return err
+	}
+	if firstLeftOut {
+		p.leavesOut = true
+		p.Note("Deals that may have a part from before a ledger's first changes get no events or postings. They are in splits.")
+	}
+	for _, ledger := range through.listed {
+		p.Note("Listed the records and balances of %s.", ledger)
+	}
+	if p.level && !wasLevel && p.sieve.unlistable() == nil {
 		p.Note("The mirror is up to date.")
 		p.saidLevel = true
 	}
-	p.unsaved, p.level = false, caughtUp
 	return nil
 }
 
@@ -253,7 +262,7 @@ func (p *pass) take(ctx context.Context, ledger string) error {
 	if p.feeds[ledger] == nil {
 		p.feeds[ledger] = p.follow(ctx, ledger, l.Cursor)
 	}
-	if !p.sieve.wants(ledger) {
+	if !p.hasRoom(ledger) {
 		return nil
 	}
 	blocks, err := p.feeds[ledger].take()
@@ -262,17 +271,21 @@ func (p *pass) take(ctx context.Context, ledger string) error {
 	}
 	for _, block := range blocks {
 		if p.Once && block.CaughtUp && !l.caughtUp {
-			l.aim(block.At.Height)
+			l.start = &goal{height: block.At.Height}
 		}
 		p.sieve.add(ledger, block)
-		p.unsaved, p.heard = true, time.Now()
+		p.unsaved = true
 	}
 	if err == nil {
 		return nil
 	}
 	delete(p.feeds, ledger)
 	if lost, ok := errors.AsType[*client.LostCursorError](err); ok {
-		return p.undo(ctx, ledger, lost.Resume())
+		from := lost.Resume()
+		p.Note("A cut has lost the blocks of %s from height %d on. Their rows are being removed.", ledger, from.Height)
+		p.sieve.markLost(ledger, from.Height)
+		l.rewind(from)
+		return nil
 	}
 	if codeOf(err) != client.CodePruned {
 		return err
@@ -281,71 +294,21 @@ func (p *pass) take(ctx context.Context, ledger string) error {
 		return fmt.Errorf("%w. With --skip-pruned, the mirror goes on without those deals", err)
 	}
 	p.Note("The deals of %s from height %d on have been pruned, and some will be missing.", ledger, l.Cursor.Height+1)
-	p.sieve.skip(ledger)
+	l.skip()
 	return nil
 }
 
-func (p *pass) undo(ctx context.Context, ledger string, from client.Cursor) error {
-	p.Note("A cut has lost the blocks of %s from height %d on. Their rows are being removed.", ledger, from.Height)
-	p.db.forgetState(ledger)
-	undone, err := p.db.undo(ctx, ledger, from.Height)
-	if err == nil {
-		p.heard = time.Now()
-		p.sieve.markLost(ledger, from.Height)
-		p.sieve.Lanes[ledger].rewind(from, undone)
+// hasRoom says so when a ledger has to wait for one that is silent. Waits for those that are only behind come and go.
+func (p *pass) hasRoom(ledger string) bool {
+	if p.sieve.wants(ledger) {
+		delete(p.full, ledger)
+		return true
 	}
-	return err
-}
-
-func (p *pass) listAll(ctx context.Context) error {
-	for _, ledger := range slices.Sorted(maps.Keys(p.sieve.Lanes)) {
-		if l := p.sieve.Lanes[ledger]; p.sieve.Begun && l.caughtUp && !l.Listed {
-			if err := p.list(ctx, ledger, l); err != nil {
-				return fmt.Errorf("listing %s: %w", ledger, err)
-			}
+	for _, awaited := range p.sieve.awaitedLongest() {
+		if f := p.feeds[awaited]; f != nil && f.silence() > silentAfter && !p.full[ledger] {
+			put(&p.full, ledger, true)
+			p.Note("Too much is held back for %s, so the mirror reads no more of %s until that answers.", awaited, ledger)
 		}
 	}
-	return nil
-}
-
-// list replaces a ledger's records and balances. The changes to come may be older, but they end with the same values.
-func (p *pass) list(ctx context.Context, ledger string, l *lane) error {
-	p.db.forgetState(ledger)
-	all := 0
-	for _, prefix := range l.Prefixes {
-		keys, err := p.listUnder(ctx, prefix, l)
-		if err != nil {
-			return err
-		}
-		all += keys
-	}
-	l.Listed, p.heard = true, time.Now()
-	p.Note("Listed %d keys of %s.", all, ledger)
-	return nil
-}
-
-func (p *pass) listUnder(ctx context.Context, prefix string, l *lane) (keys int, _ error) {
-	for page, err := range p.Source.List(ctx, p.Member, client.Listing{Prefix: prefix, Kinds: true}) {
-		if codeOf(err) == contract.NotFound { // It has no contract yet.
-			break
-		}
-		if err != nil {
-			return 0, err
-		}
-		found := &sifted{records: map[string]record{}, balances: map[string]client.BalanceChange{}}
-		for _, value := range page.Values {
-			if amount, err := strconv.ParseInt(string(value.JSON), 10, 64); value.IsBalance && err == nil {
-				found.balances[value.Key] = client.BalanceChange{Balance: amount}
-			} else {
-				found.records[value.Key] = record{json: value.JSON, height: page.At.Height}
-			}
-		}
-		p.db.write(found)
-		if err := p.db.send(ctx); err != nil {
-			return 0, err
-		}
-		keys += len(page.Values)
-		l.aim(page.At.Height)
-	}
-	return keys, nil
+	return false
 }

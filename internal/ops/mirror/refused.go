@@ -34,6 +34,7 @@ type rowSet struct {
 	table string
 	count int
 	name  func(i int) string
+	bytes func(i int) int
 	// add adds the statements for those from i until j.
 	add func(to *script, on shelf, i, j int)
 }

@@ -12,63 +12,96 @@ import (
 // rowSets returns what is to be stored, table by table.
 func (s *sifted) rowSets() []*rowSet {
 	deals, parts := merge(s.parts), s.parts
-	records, balances := slices.Sorted(maps.Keys(s.records)), slices.Sorted(maps.Keys(s.balances))
-	all := []*rowSet{{
-		"deals", len(deals), func(i int) string { return deals[i].name() },
+	return slices.Concat([]*rowSet{{
+		"deals", len(deals), func(i int) string { return deals[i].name() }, func(i int) int { return deals[i].callBytes() },
 		func(to *script, on shelf, i, j int) { to.deals(on, deals[i:j]) },
+	}}, s.state.rowSets(), []*rowSet{{
+		"events", len(parts), func(i int) string { return "an event of " + parts[i].name() },
+		func(i int) int { return parts[i].eventBytes() }, func(to *script, on shelf, i, j int) { to.events(on, parts[i:j]) },
 	}, {
+		"postings", len(parts), func(i int) string { return "a posting of " + parts[i].name() },
+		func(i int) int { return parts[i].postingBytes() }, func(to *script, on shelf, i, j int) { to.postings(on, parts[i:j]) },
+	}})
+}
+
+// rowSets returns that of the records, and that of the balances.
+func (s state) rowSets() []*rowSet {
+	records, balances := slices.Sorted(maps.Keys(s.records)), slices.Sorted(maps.Keys(s.balances))
+	return []*rowSet{{
 		"records", len(records), func(i int) string { return fmt.Sprintf("the record %q", records[i]) },
+		func(i int) int { return rowBytes + len(records[i]) + len(s.records[records[i]].json) },
 		func(to *script, on shelf, i, j int) { to.records(on, records[i:j], s.records) },
 	}, {
 		"balances", len(balances), func(i int) string { return fmt.Sprintf("the balance %q", balances[i]) },
+		func(i int) int { return rowBytes + len(balances[i]) },
 		func(to *script, on shelf, i, j int) { to.balances(on, balances[i:j], s.balances) },
-	}, {
-		"events", len(parts), func(i int) string { return "an event of " + parts[i].name() },
-		func(to *script, on shelf, i, j int) { to.events(on, parts[i:j]) },
-	}, {
-		"postings", len(parts), func(i int) string { return "a posting of " + parts[i].name() },
-		func(to *script, on shelf, i, j int) { to.postings(on, parts[i:j]) },
 	}}
-	return slices.DeleteFunc(all, func(rows *rowSet) bool { return rows.count == 0 })
 }
 
-func (f fields) place(p *part) fields {
-	return f.uuid(p.Reference).text(p.Ledger).bigint(int64(p.Height)).integer(p.Index).time(p.TimeMs)
+// origins are the columns that say from which part each row is.
+type origins struct {
+	deals, ledgers, heights, positions, times fields
+	rows                                      int
+}
+
+func (o *origins) add(p *part) {
+	o.deals, o.ledgers, o.heights = o.deals.uuid(p.Reference), o.ledgers.text(p.Ledger), o.heights.bigint(int64(p.Height))
+	o.positions, o.times, o.rows = o.positions.integer(p.Index), o.times.time(p.TimeMs), o.rows+1
+}
+
+func (o *origins) with(more ...column) []column {
+	return append([]column{{uuids, o.deals}, {texts, o.ledgers}, {bigints, o.heights}, {integers, o.positions}, {timestamps, o.times}},
+		more...)
 }
 
 func (s *script) events(on shelf, parts []*part) {
-	var rows fields
+	var from origins
+	var numbers, contracts, names, data fields
 	for _, p := range parts {
 		for n, e := range p.Events {
-			rows = rows.row(9).place(p).integer(uint32(n)).text(e.Contract).text(e.Name).jsonb(e.Data)
+			from.add(p)
+			numbers, contracts, names, data = numbers.integer(uint32(n)), contracts.text(e.Contract), names.text(e.Name), data.json(e.Data)
 		}
 	}
-	s.copy(on.of("events")+" (deal, ledger, height, position, time, number, contract, name, data)", rows)
+	s.insert(on.of("events")+" (deal, ledger, height, position, time, number, contract, name, data)", from.rows,
+		from.with(column{integers, numbers}, column{texts, contracts}, column{texts, names}, column{jsons, data})...)
 }
 
 func (s *script) postings(on shelf, parts []*part) {
-	var rows fields
+	var from origins
+	var keys, amounts, balances fields
 	for _, p := range parts {
 		for _, posting := range p.Postings {
-			rows = rows.row(8).place(p).text(posting.Key).bigint(posting.Amount).bigint(posting.Balance)
+			from.add(p)
+			keys, amounts, balances = keys.text(posting.Key), amounts.bigint(posting.Amount), balances.bigint(posting.Balance)
 		}
 	}
-	s.copy(on.of("postings")+" (deal, ledger, height, position, time, key, amount, balance)", rows)
+	s.insert(on.of("postings")+" (deal, ledger, height, position, time, key, amount, balance)", from.rows,
+		from.with(column{texts, keys}, column{bigints, amounts}, column{bigints, balances})...)
 }
 
-// adoptEvents moves events to the latest other deal with the same id, if there is one.
+// adoptEvents moves each notice's events to the latest other deal with the same id, if there is one. It has no join that the
+// planner could turn into a scan, whatever the statistics say.
 const adoptEvents = `WITH known AS (
-		SELECT other.deal FROM deals own JOIN deals other USING (root, submitter, id)
-		WHERE own.deal = $1 AND other.deal <> $1 ORDER BY other.deal DESC LIMIT 1),
-	moved AS (UPDATE events SET deal = known.deal FROM known WHERE events.deal = $1)
-	DELETE FROM deals USING known WHERE deals.deal = $1`
+		SELECT own.deal AS notice, other.deal FROM deals own, LATERAL (
+			SELECT deal FROM deals WHERE (root, submitter, id) = (own.root, own.submitter, own.id) AND deal <> own.deal
+			ORDER BY deal::text COLLATE "C" DESC LIMIT 1) other
+		WHERE own.deal = ANY($1::uuid[])),
+	moved AS (UPDATE events SET deal = ((SELECT jsonb_object_agg(notice, deal) FROM known) ->> deal::text)::uuid
+		WHERE deal = ANY(ARRAY(SELECT notice FROM known)))
+	DELETE FROM deals WHERE deal = ANY(ARRAY(SELECT notice FROM known))`
 
-// adopt gives a deal the events that came with no commit, such as the word that it is split.
+// adopt gives deals the events that came with no commit, such as the word that one is booked or split.
 func (s *script) adopt(parts []*part) {
+	var notices fields
+	n := 0
 	for _, p := range parts {
 		if p.IsNotice() {
-			s.add(adoptEvents, fields{}.uuid(p.Reference).parameters()...)
+			notices, n = notices.uuid(p.Reference), n+1
 		}
+	}
+	if n > 0 {
+		s.add(adoptEvents, notices.array(uuids, n))
 	}
 }
 

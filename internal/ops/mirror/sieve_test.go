@@ -1,197 +1,35 @@
 package mirror
 
 import (
-	"bytes"
-	"encoding/gob"
 	"fmt"
-	"maps"
-	"math/rand/v2"
+	"math"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/numbered"
 	"harbourline.example/calltree/wire"
 )
 
-var names = []string{"a", "b", "c", "d"}
-
-// model is ledgers whose deals move thin balances, lock records and append to logs, and whose commits arrive late.
-type model struct {
-	*rand.Rand
-	state map[string]int64
-	// reserved is what undecided debits have taken from each balance, or 1 for a record that is locked.
-	reserved map[string]int64
-	heights  map[string]uint64
-	// flying has the batches of each stream that have not been consumed, and received counts those that have.
-	flying   map[[2]string][][]client.Deal
-	received map[[2]string]uint64
-	// parts counts those of each deal that the member sees.
-	parts  map[string]int
-	unread map[string][]*client.ChangedBlock
+// unsaved packs the sieve only when it is to be loaded, which saves most of a test's time.
+type unsaved struct {
+	*inMemory
+	latest *sieve
 }
 
-func newModel(seed uint64) *model {
-	m := &model{
-		Rand: rand.New(rand.NewPCG(seed, 0)), state: map[string]int64{}, reserved: map[string]int64{}, heights: map[string]uint64{},
-		flying: map[[2]string][][]client.Deal{}, received: map[[2]string]uint64{}, parts: map[string]int{},
-		unread: map[string][]*client.ChangedBlock{},
-	}
-	for _, name := range names {
-		m.state[name+"/funds"] = 3
-	}
-	return m
+func (u *unsaved) store(out *sifted, s *sieve) map[string]int64 {
+	u.latest = s
+	u.show(out)
+	return u.tables
 }
 
-// decide returns a deal's parts, or nil if it is refused. The member sees the root's only if that is one of the two that trade.
-func (m *model) decide(root string) map[string]client.Deal {
-	order := m.Perm(len(names))
-	payer, payee := names[order[0]], names[order[1]]
-	if m.state[payer+"/funds"] == m.reserved[payer+"/funds"] {
-		return nil
-	}
-	m.reserved[payer+"/funds"]++
-	reference, parts := strconv.Itoa(len(m.parts)), map[string]client.Deal{}
-	m.parts[reference] = 2
-	for n, name := range []string{payer, payee} {
-		deal := client.Deal{Root: root, Reference: reference}
-		deal.Postings = []client.BalanceChange{{Key: name + "/funds", Amount: int64(2*n - 1)}}
-		if key := fmt.Sprint(name, "/record", m.IntN(3)); m.reserved[key] == 0 && m.IntN(2) == 0 {
-			deal.Records, m.reserved[key] = append(deal.Records, client.RecordChange{Key: key}), 1
-		}
-		deal.Records = append(deal.Records, client.RecordChange{Key: name + "/log", LogHead: true})
-		if name == root && m.IntN(2) == 0 {
-			deal.Ledgers = []string{names[order[1-n]]}
-		}
-		parts[name] = deal
-	}
-	return parts
-}
-
-func (m *model) apply(deal client.Deal, block *client.ChangedBlock) {
-	posting := &deal.Postings[0]
-	m.state[posting.Key] += posting.Amount
-	m.reserved[posting.Key] += min(posting.Amount, 0)
-	posting.Balance = m.state[posting.Key]
-	for i, r := range deal.Records {
-		m.state[r.Key]++
-		m.reserved[r.Key], deal.Records[i].JSON = 0, fmt.Append(nil, m.state[r.Key])
-	}
-	block.Deals = append(block.Deals, deal)
-}
-
-func (m *model) block(name string, deals int) {
-	m.heights[name]++
-	height := m.heights[name]
-	at := client.Moment{Height: height, Time: time.UnixMilli(0), Cursor: client.Cursor{Height: height}}
-	block := &client.ChangedBlock{At: at, CaughtUp: true}
-	for _, root := range names {
-		in := [2]string{root, name}
-		for len(m.flying[in]) > 0 && (deals == 0 || m.IntN(4) > 0) {
-			m.received[in]++
-			for _, deal := range m.flying[in][0] {
-				deal.Batch = m.received[in]
-				m.apply(deal, block)
-			}
-			m.flying[in] = m.flying[in][1:]
-		}
-	}
-	batches := map[string][]client.Deal{}
-	for range m.IntN(deals + 1) {
-		for to, deal := range m.decide(name) {
-			batches[to] = append(batches[to], deal)
-		}
-	}
-	for _, deal := range batches[name] {
-		m.apply(deal, block)
-	}
-	for _, peer := range names {
-		if out := [2]string{name, peer}; peer != name {
-			if deals > 0 {
-				m.flying[out] = append(m.flying[out], batches[peer])
-			}
-			sent := m.received[out] + uint64(len(m.flying[out]))
-			block.Streams = append(block.Streams, &wire.StreamCount{
-				Ledger: peer, Sent: sent, Received: m.received[[2]string{peer, name}], Commits: sent * uint64(min(len(batches[peer]), 1)),
-			})
-		}
-	}
-	m.unread[name] = append(m.unread[name], block)
-}
-
-// copyOf is the tables, and the mirror's steps around its sieve.
-type copyOf struct {
-	*testing.T
-	*model
-	sieve   *sieve
-	tables  map[string]int64
-	shown   map[string]bool
-	commits int
-}
-
-func (c *copyOf) step(name string, blocks int) {
-	blocks = min(blocks, len(c.unread[name]))
-	for _, block := range c.unread[name][:blocks] {
-		c.sieve.add(name, block)
-	}
-	c.unread[name] = c.unread[name][blocks:]
-	for _, name := range names {
-		if !c.sieve.Lanes[name].caughtUp && !c.sieve.Begun {
-			return
-		}
-	}
-	c.sieve.Begun = true
-	if l := c.sieve.Lanes[name]; !l.Listed {
-		for key, value := range c.state {
-			if key[:1] == name {
-				c.tables[key] = value
-			}
-		}
-		l.Listed = true
-		l.aim(c.heights[name])
-	}
-	out := c.sieve.sift()
-	for key, r := range out.records {
-		c.tables[key], _ = strconv.ParseInt(string(r.json), 10, 64)
-	}
-	for key, b := range out.balances {
-		c.tables[key] = b.Balance
-	}
-	sums := map[string]int64{}
-	for _, p := range out.parts {
-		if c.shown[p.Ledger+p.Reference] {
-			c.Fatalf("deal %s comes twice", p.Reference)
-		}
-		c.shown[p.Ledger+p.Reference] = true
-		sums[p.Reference] += p.Postings[0].Amount
-	}
-	for reference, sum := range sums {
-		if sum != 0 {
-			c.Fatalf("half of deal %s is stored", reference)
-		}
-	}
-	if c.sieve.whole() {
-		c.commit()
-	}
-}
-
-func (c *copyOf) commit() {
-	c.commits++
-	var sum, least int64
-	for _, name := range names {
-		sum, least = sum+c.tables[name+"/funds"], min(least, c.tables[name+"/funds"])
-	}
-	if sum != int64(3*len(names)) || least < 0 {
-		c.Fatalf("a deal is half shown, or a balance overdrawn: %v", c.tables)
-	}
-	if c.IntN(10) == 0 {
-		var saved bytes.Buffer
-		restarted := new(sieve)
-		if gob.NewEncoder(&saved).Encode(c.sieve) != nil || gob.NewDecoder(&saved).Decode(restarted) != nil {
-			c.Fatal("the sieve cannot be saved")
-		}
-		c.sieve = restarted
-	}
+func (u *unsaved) reload() *sieve {
+	u.save(u.latest)
+	return u.inMemory.reload()
 }
 
 func TestNoTransactionShowsHalfADeal(t *testing.T) {
@@ -199,13 +37,8 @@ func TestNoTransactionShowsHalfADeal(t *testing.T) {
 	const steps = 1000
 	for seed := range uint64(100) {
 		m := newModel(seed)
-		c := &copyOf{T: t, model: m, sieve: &sieve{Lanes: map[string]*lane{}}, tables: map[string]int64{}, shown: map[string]bool{}}
-		for _, name := range names { // Each ledger is begun at a moment of its own, with commits on their way.
-			for range 10 {
-				m.block(names[m.IntN(len(names))], 2)
-			}
-			c.sieve.Lanes[name], m.unread[name] = newLane(), nil
-		}
+		c := newLife(t, m, &unsaved{inMemory: newInMemory(t)})
+		begun := 0
 		for range steps {
 			name := names[m.IntN(len(names))]
 			m.block(name, 2)
@@ -213,17 +46,14 @@ func TestNoTransactionShowsHalfADeal(t *testing.T) {
 				m.unread[name][len(m.unread[name])-1].ListAgain = client.RulesChanged
 			}
 			c.step(names[m.IntN(len(names))], m.IntN(6))
+			if c.sieve.Begun {
+				begun++
+			}
 		}
-		if c.commits < steps/10 || len(c.shown) < len(m.parts) {
-			t.Fatalf("seed %d: under load, %d transactions showed %d parts of %d deals", seed, c.commits, len(c.shown), len(m.parts))
+		if begun < steps/10 || 2*len(c.shown) < len(m.parts) {
+			t.Fatalf("seed %d: under load, %d transactions showed %d of %d deals", seed, begun, len(c.shown), len(m.parts))
 		}
-		for _, name := range append(names, names...) {
-			m.block(name, 0)
-			c.step(name, steps)
-		}
-		if !c.sieve.whole() || !maps.Equal(c.tables, m.state) {
-			t.Fatalf("seed %d: the tables have %v\nand the ledgers %v", seed, c.tables, m.state)
-		}
+		c.settle()
 	}
 }
 
@@ -243,6 +73,7 @@ func TestALedgerThatIsDownHoldsBackOnlyWhatWaitsForIt(t *testing.T) {
 	if n := add("a", first, writes("x", "hot", false), writes("y", "cold", true)); n != 1 {
 		t.Fatalf("%d deals came through", n)
 	}
+	const mostHeld = heldBytes / partBytes
 	var dependents []client.Deal
 	for n := range mostHeld {
 		dependents = append(dependents, writes(strconv.Itoa(n), "hot", true))
@@ -253,4 +84,222 @@ func TestALedgerThatIsDownHoldsBackOnlyWhatWaitsForIt(t *testing.T) {
 	if n := add("down", &wire.StreamCount{Ledger: "a", Received: 1}); n != mostHeld+1 || !s.wants("a") {
 		t.Fatalf("%d deals came through", n)
 	}
+}
+
+// outage is a sieve that holds one deal of a with a ledger that is down. That has written a/hot, and paid 1,000 into a/pool.
+type outage struct {
+	reading
+	height, sent uint64
+}
+
+func newOutage(t *testing.T, others ...string) *outage {
+	o := &outage{reading: newReading(t, append(others, "a", "down")...), sent: 1}
+	o.Begun = true
+	first := started(1, "first", "a", 0)
+	first.Records = []client.RecordChange{{Key: "a/hot"}, {Key: numbered.Entry(numbered.Head("a/l"), 1)}}
+	first.Postings = []client.BalanceChange{{Key: "a/pool", Amount: 1000, Balance: 1300}}
+	o.next(1, first)
+	o.stores("")
+	return o
+}
+
+func (o *outage) next(commits uint64, deals ...client.Deal) {
+	o.height++
+	o.block("a", o.height, counts{{Ledger: "down", Sent: o.sent, Commits: commits}}, deals...)
+}
+
+func (o *outage) local(id string, records []client.RecordChange, postings ...client.BalanceChange) {
+	deal := started(o.height, id, "a", 0)
+	deal.Local, deal.Records, deal.Postings = true, records, postings
+	o.next(0, deal)
+}
+
+func TestOnlyTheDebitsThatTheShownFundsDoNotCoverAreHeld(t *testing.T) {
+	o := newOutage(t)
+	o.local("payout", nil, client.BalanceChange{Key: "a/pool", Amount: -999, Balance: 301})
+	o.local("fee", nil, client.BalanceChange{Key: "a/pool", Amount: -1, Balance: 300})
+	out := o.sift()
+	require.Len(t, out.parts, 1)
+	require.EqualValues(t, 299, out.balances["a/pool"].Balance)
+
+	o.local("drain", []client.RecordChange{{Key: "a/hot"}}, client.BalanceChange{Key: "a/full", Amount: -math.MaxInt64})
+	o.local("refill", nil, client.BalanceChange{Key: "a/full", Amount: 1, Balance: 1})
+	o.stores("")
+}
+
+func TestTheShownFundsGoToTheDebitThatWasDecidedFirst(t *testing.T) {
+	o := newOutage(t, "b")
+	fee := started(1, "fee", "b", 1)
+	fee.Postings = []client.BalanceChange{{Key: "a/pool", Amount: -1, Balance: 999}}
+	o.block("b", 1, counts{{Ledger: "a", Sent: 1, Commits: 1}})
+	o.local("payout", nil, client.BalanceChange{Key: "a/pool", Amount: -300, Balance: 1000})
+	o.block("a", 3, counts{{Ledger: "down", Sent: 1}, {Ledger: "b", Received: 1}}, fee)
+	o.stores("fee@a")
+}
+
+func TestALaterEntryOfALogWaitsForOneThatIsHeld(t *testing.T) {
+	o := newOutage(t)
+	o.local("second", []client.RecordChange{{Key: numbered.Entry(numbered.Head("a/l"), 2)}})
+	o.local("other", []client.RecordChange{{Key: numbered.Entry(numbered.Head("a/m"), 1)}})
+	o.stores("other@a")
+	o.local("dependent", []client.RecordChange{{Key: "a/hot"}, {Key: numbered.Entry(numbered.Head("a/m"), 2)}})
+	o.local("third", []client.RecordChange{{Key: numbered.Entry(numbered.Head("a/m"), 3)}})
+	o.stores("")
+}
+
+// Each deal pays 1,000 into its root's account, from which 999 go out at once, and takes a fee from the other ledger's.
+func TestBusyAccountsOnDistantLedgersStarveNoDeal(t *testing.T) {
+	t.Parallel()
+	const delay, ticks = 10, 400
+	for _, float := range []int64{0, 300} {
+		r, balances := newReading(t, "a", "b"), map[string]int64{"a": float, "b": float}
+		for tick := uint64(1); tick <= ticks; tick++ {
+			for name, peer := range map[string]string{"a": "b", "b": "a"} {
+				var deals []client.Deal
+				post := func(deal client.Deal, amount int64) {
+					balances[name] += amount
+					deal.Postings = []client.BalanceChange{{Key: name + "/funds", Amount: amount, Balance: balances[name]}}
+					deals = append(deals, deal)
+				}
+				payout, received := started(tick, "out"+name, name, 0), max(tick, delay)-delay
+				payout.Local = true
+				post(started(tick, "in"+name, name, 0), 1000)
+				post(payout, -999)
+				if received > 0 {
+					post(started(received, "in"+peer, peer, received), -1)
+				}
+				r.block(name, tick, counts{{Ledger: peer, Sent: tick, Commits: tick, Received: received}}, deals...)
+			}
+			r.sift()
+			require.LessOrEqual(t, tick-r.Lanes["a"].Held[0].Height, uint64(2*delay), "with a float of %d", float)
+		}
+	}
+}
+
+func TestWhatIsHeldIsSavedOnce(t *testing.T) {
+	t.Parallel()
+	o, tables := newOutage(t), newInMemory(t)
+	balance := int64(1300)
+	pay := func(n int) {
+		balance--
+		o.local(strconv.Itoa(n), []client.RecordChange{{Key: "a/hot", JSON: make([]byte, 1000)}},
+			client.BalanceChange{Key: "a/pool", Amount: -1, Balance: balance})
+	}
+	for n := range 1000 {
+		pay(n)
+	}
+	tables.store(o.sift(), o.sieve)
+	o.sieve, tables.written = tables.reload(), 0
+	const more = 50
+	for n := range more {
+		pay(1000 + n)
+		tables.store(o.sift(), o.sieve)
+	}
+	require.Less(t, tables.written, more*8<<10)
+
+	o.sieve = tables.reload()
+	o.block("down", 1, counts{{Ledger: "a", Received: 1}})
+	out := o.sift()
+	tables.store(out, o.sieve)
+	require.Len(t, out.parts, 1001+more)
+	require.Equal(t, balance, tables.tables["a/pool"])
+	require.Empty(t, tables.bundles)
+}
+
+func TestWhatIsHeldIsBoundedInBytes(t *testing.T) {
+	t.Parallel()
+	o, large := newOutage(t), make([]byte, 1<<20)
+	for n := 0; o.wants("a"); n++ {
+		require.LessOrEqual(t, n*len(large), heldBytes)
+		o.local(strconv.Itoa(n), []client.RecordChange{{Key: "a/hot", JSON: large}})
+	}
+	require.True(t, o.wants("down"))
+}
+
+func TestTwoLedgersDoNotDrawEachOtherOnWhileAThirdIsDown(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, "b")
+	o.room = 1 << 20
+	sent := map[string]uint64{}
+	for turn, read := 0, true; read; turn++ {
+		require.Less(t, turn, 1000)
+		read = false
+		for _, pair := range [][2]string{{"a", "b"}, {"b", "a"}} {
+			name, peer := pair[0], pair[1]
+			if !o.wants(name) {
+				continue
+			}
+			o.height, sent[name], read = o.height+1, sent[name]+1, true
+			own, theirs := started(sent[name], name, name, 0), started(sent[peer], peer, peer, sent[peer])
+			own.Records, theirs.Records = []client.RecordChange{{Key: name + "/hot"}}, []client.RecordChange{{Key: name + "/hot"}}
+			streams := counts{{Ledger: peer, Sent: sent[name], Commits: sent[name], Received: sent[peer]}}
+			o.block(name, o.height, streams, []client.Deal{own, theirs}[:1+min(sent[peer], 1)]...)
+			o.sift()
+		}
+	}
+}
+
+func TestDealsInBlocksOfTheirOwnDoNotFillTheSieve(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t)
+	const deals = 50_000
+	for n := range deals {
+		o.sent++
+		o.next(o.sent, started(o.height, fmt.Sprint(n), "a", 0))
+	}
+	o.stores("")
+	require.True(t, o.wants("a"))
+	o.block("down", 1, counts{{Ledger: "a", Received: o.sent}})
+	require.Len(t, o.sift().parts, deals+1)
+}
+
+func (r reading) list(ledger string) {
+	l := r.Lanes[ledger]
+	l.beginListing().paged = true
+}
+
+func TestAListingThatWaitsForALedgerHoldsUpNoDeal(t *testing.T) {
+	o := newOutage(t)
+	o.list("a")
+	o.local("unrelated", []client.RecordChange{{Key: "a/cold", JSON: []byte("1")}})
+	out := o.sift()
+	require.Contains(t, out.records, "a/cold")
+	require.Empty(t, out.listed)
+	o.block("down", 1, counts{{Ledger: "a", Received: 1}})
+	require.Equal(t, []string{"a"}, o.sift().listed)
+}
+
+func TestNoRecordKeepsAListingFromEnding(t *testing.T) {
+	r := newReading(t, "a")
+	for height, unreadable := range []bool{false, true} {
+		r.list("a")
+		at := client.Moment{Time: time.Unix(0, 0), Cursor: client.Cursor{Height: uint64(height + 1)}}
+		r.add("a", &client.ChangedBlock{At: at, ListAgain: client.NoVerdict, OnlyUnreadable: unreadable})
+		require.Equal(t, []string{"a"}, r.sift().listed)
+		require.Equal(t, unreadable, r.Lanes["a"].Listed)
+	}
+}
+
+func TestLostRowsGoOnlyTogetherWithTheNextListing(t *testing.T) {
+	r := newReading(t, "a", "b")
+	r.Begun = true
+	local := func(height uint64, id, root string) client.Deal {
+		deal := started(height, id, root, 0)
+		deal.Local = true
+		return deal
+	}
+	r.block("a", 5, nil, local(5, "lost", "a"))
+	r.stores("lost@a")
+	r.Lanes["a"].rewind(client.Cursor{Height: 4})
+	r.block("a", 4, nil, local(6, "new", "a"))
+	r.block("b", 1, nil, local(6, "apart", "b"))
+	out := r.sift()
+	require.Empty(t, out.lost)
+	require.False(t, slices.ContainsFunc(out.parts, func(p *part) bool { return p.Ledger == "a" }) || len(out.parts) != 1)
+
+	r.list("a")
+	out = r.sift()
+	require.Equal(t, map[string]uint64{"a": 4}, out.lost)
+	require.Equal(t, []string{"a"}, out.listed)
+	require.Len(t, out.parts, 1)
 }

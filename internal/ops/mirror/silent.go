@@ -37,7 +37,7 @@ func (p *pass) heedSilence(ctx context.Context) {
 	for _, ledger := range silent {
 		switch l, f := p.sieve.Lanes[ledger], p.feeds[ledger]; {
 		case said.excuse(ledger):
-			l.gone, l.caughtUp, p.unsaved, p.heard = true, false, true, time.Now()
+			l.gone, l.caughtUp, p.unsaved = true, false, true
 			p.Note("%s does not answer, and the other ledgers have expelled it. The mirror goes on without it.", ledger)
 		case !f.named:
 			f.named = true

@@ -21,7 +21,7 @@ type survivor struct {
 	expels bool
 }
 
-const survivorsHeight = 2 * mostHeld / sendingWeight
+const survivorsHeight = 2 * smallRoom / sendingBytes
 
 func (s survivor) Changes(
 	ctx context.Context, _ client.Signer, ledger string, span client.ChangeRange,

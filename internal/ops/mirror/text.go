@@ -90,11 +90,3 @@ func escapeSize(text []byte) int {
 	}
 	return 0
 }
-
-// fromText undoes asText.
-func fromText(text string) string {
-	if unquoted, err := strconv.Unquote(text); err == nil {
-		return unquoted
-	}
-	return text
-}

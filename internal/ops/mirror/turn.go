@@ -14,9 +14,9 @@ import (
 // The mirror whose transaction has changed the one row of the table mirror has the turn. No other waits for that lock: it becomes
 // a spare, and watches. A turn lasts only while its mirror shows that it is at work:
 //
-//   - The server ends a transaction whose client has fallen silent, so a mirror that waits for a ledger keeps talking.
-//   - The server waits without limit for the rest of a statement from a frozen client, so a spare ends that session.
-//   - A mirror that hears from no ledger gives up its turn, since a spare may be better placed.
+//   - No transaction is open while a mirror waits for a ledger, and the server ends one whose client has fallen silent.
+//   - The server waits longer for the rest of a large statement, so a spare ends the session of a client that has frozen in one.
+//   - A mirror that waits for a listing's next page commits all the same, but not for long, since a spare may be better placed.
 
 const (
 	// A mirror that another has overtaken tries again once that one has saved nothing for this long.
@@ -24,11 +24,8 @@ const (
 	cutOffAfter   = 8 * time.Second
 )
 
-var (
-	// errOvertaken means that the tables are not as a mirror has left them, so that it must load them again.
-	errOvertaken = errors.New("another mirror has written to this schema")
-	errCutOff    = errors.New("no ledger has sent the blocks that an open transaction needs")
-)
+// errOvertaken means that the tables are not as a mirror has left them, so that it must load them again.
+var errOvertaken = errors.New("another mirror has written to this schema")
 
 // begin locks out every other mirror until the commit, and fails unless the tables are as this one has loaded or left them.
 func (d *database) begin() {
@@ -47,22 +44,11 @@ func (d *database) begin() {
 	d.next[len(d.next)-1].ifNoRow = errOvertaken
 }
 
-// keepAlive keeps the server from taking an open transaction for abandoned, until the context ends.
-func (d *database) keepAlive(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, pgsetup.PingTimeout) {
-		d.using.Lock()
-		if conn := d.conn.PgConn(); conn.TxStatus() == 'T' {
-			_ = within(ctx, d.patience.limit(time.Now()), conn.Ping) // A failure closes the connection, so the next script fails.
-		}
-		d.using.Unlock()
-	}
-}
-
 const (
 	// The row's xmax is the transaction that has changed it last. That has a lock on its own number for as long as it is open.
 	lookAtTurn = "SELECT turn, EXISTS (SELECT FROM pg_locks WHERE transactionid = mirror.xmax) FROM mirror"
 	evict      = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity JOIN mirror ON backend_xid = mirror.xmax
-		WHERE usename = current_user AND state = 'active' AND wait_event_type = 'Client' AND query_start < now() - $1::interval`
+		WHERE usename = current_user AND wait_event_type = 'Client' AND state_change < now() - $1::interval`
 )
 
 // awaitRest returns once no other mirror has the turn, or has committed for a while.
