@@ -47,7 +47,7 @@ func (l *queries) list(member string, asked *wire.ListQuery) *wire.Answer {
 		l.store.Scan(prefix, after, func(key string, stored []byte) bool {
 			value := hold.Value(stored)
 			p := l.askAbout(member, key, func() hold.Value { return value })
-			if p.failure != "" && !(asked.SkipUnjudged && l.has(rule.UnjudgedKeysSkipped)) {
+			if p.failure != "" && (!asked.SkipUnjudged || !l.has(rule.UnjudgedKeysSkipped)) {
 				failure = l.withheld(member, key, p, reason.ReadBarred)
 				return false
 			}

@@ -10,7 +10,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/numbered"
 )
 
-// dependence adds to the deals that wait those that must wait for them. It looks at each write and posting a fixed number of times.
+// dependence adds to the deals that wait those that must wait for them. It looks at each write and posting a few times.
 type dependence struct {
 	waiting map[string]bool
 	parts   map[string][]*part

@@ -155,9 +155,11 @@ func (c *life) list(name string) {
 	}
 	c.block(name, 0)
 	readable, page := c.readable(c.rules[name]), &client.Page{At: client.Moment{Height: c.heights[name]}}
-	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(readable)), func(key string) bool { return key[:1] != name || key <= c.after[name] })
+	maps.DeleteFunc(readable, func(key string, _ int64) bool { return key[:1] != name || key <= c.after[name] })
+	keys := slices.Sorted(maps.Keys(readable))
 	for _, key := range keys[:min(len(keys), 2+len(keys)/2)] {
-		page.Values = append(page.Values, client.Value{Key: key, JSON: strconv.AppendInt(nil, readable[key], 10), IsBalance: isFunds(key)})
+		value := client.Value{Key: key, JSON: strconv.AppendInt(nil, readable[key], 10), IsBalance: isFunds(key)}
+		page.Values = append(page.Values, value)
 		c.after[name] = key
 	}
 	l.listing.notePage(page.At)

@@ -66,7 +66,7 @@ func TestOutsideAListingOfAnySizeWritesOnlyWhatDiffers(t *testing.T) {
 	for n := range small + large {
 		value := []byte("1.0")
 		if n >= small {
-			value = append(longText()[:8000], strings.Repeat("x", 60_000)+`"`...)
+			value = fmt.Appendf(nil, `%s%s"`, longText()[:8000], strings.Repeat("x", 60_000))
 		}
 		page.Values = append(page.Values, client.Value{Key: fmt.Sprint("cash/", n), JSON: value})
 	}
@@ -110,7 +110,8 @@ func (unjudged) List(_ context.Context, _ client.Signer, asked client.Listing) i
 func TestOutsideAListingThatFailsStopsNoOtherLedger(t *testing.T) {
 	t.Parallel()
 	ts := newTables(t)
-	require.ErrorContains(t, once(t.Context(), ts.conn.Config().ConnString(), unjudged{}, func(string) {}, "cash", "title"), "listing cash")
+	err := once(t.Context(), ts.conn.Config().ConnString(), unjudged{}, func(string) {}, "cash", "title")
+	require.ErrorContains(t, err, "listing cash")
 	ts.expect("SELECT key FROM calltree.records", "(title/a)")
 	ts.expect("SELECT ledger, listed FROM calltree.ledgers", "(cash,f) (title,t)")
 }
@@ -143,5 +144,6 @@ func TestOutsideNoticesTakeNoStatementsOfTheirOwn(t *testing.T) {
 	ts.write(&sifted{parts: parts})
 	require.Less(t, len(ts.next), 20)
 	ts.saveParts()
-	ts.expect("SELECT (SELECT count(*) FROM deals), count(*) FROM deals JOIN events USING (deal) WHERE data #>> '{}' = id", "(300,300)")
+	ts.expect("SELECT (SELECT count(*) FROM deals), count(*) FROM deals JOIN events USING (deal) WHERE data #>> '{}' = id",
+		"(300,300)")
 }

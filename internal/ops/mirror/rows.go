@@ -50,8 +50,8 @@ func (o *origins) add(p *part) {
 }
 
 func (o *origins) with(more ...column) []column {
-	return append([]column{{uuids, o.deals}, {texts, o.ledgers}, {bigints, o.heights}, {integers, o.positions}, {timestamps, o.times}},
-		more...)
+	own := []column{{uuids, o.deals}, {texts, o.ledgers}, {bigints, o.heights}, {integers, o.positions}, {timestamps, o.times}}
+	return append(own, more...)
 }
 
 func (s *script) events(on shelf, parts []*part) {
