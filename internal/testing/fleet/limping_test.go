@@ -9,11 +9,7 @@ import (
 )
 
 var ailments = map[string]func(*machine){
-	// A write that begins a file syncs three times. At 50 ms each, that outlasts a timeout which has learnt nothing yet.
-	"its disk is slow": func(m *machine) {
-		m.slowSync = 25 * time.Millisecond
-		m.After(200*time.Millisecond, func() { m.slowSync = 50 * time.Millisecond })
-	},
+	"its disk is slow": func(m *machine) { m.slowSync = 50 * time.Millisecond },
 	"throttled": func(m *machine) {
 		(&survivors{group: m.group}).every(70*time.Millisecond, func() { m.freeze(60 * time.Millisecond) })
 	},
@@ -96,5 +92,24 @@ func TestASeatWhoseSyncsTakeSecondsDoesNotGetTheLeadBack(t *testing.T) {
 	s.run(3 * time.Minute)
 	if s.Tally["changes of leader"] != changes || seats[1].replica.leader == 0 {
 		t.Errorf("the slow seat says %q, after %d more changes\n%s", seats[0].limp(), s.Tally["changes of leader"]-changes, s.Fleet)
+	}
+}
+
+// Only at a few moments does the log begin a file, so the disks slow down at each of twenty in turn.
+func TestALeaderStaysIfMostDisksSlowDownAtOnce(t *testing.T) {
+	for after := time.Duration(0); after < time.Second; after += 50 * time.Millisecond {
+		s := newLightLoad(t)
+		s.run(after)
+		if s.Tally["changes of leader"] > 0 {
+			t.Fatalf("the leader has gone while all were well\n%s", s.Fleet)
+		}
+		for _, m := range s.seated()[:4] {
+			m.slowSync = 50 * time.Millisecond
+		}
+		began := s.Now()
+		s.run(5 * time.Second)
+		if s.Tally["changes of leader"] > 0 {
+			t.Errorf("the leader has gone, after four disks slowed down at %v", began)
+		}
 	}
 }

@@ -23,6 +23,8 @@ const (
 	spareFiles = 2
 	// growthSteps is in how many steps a new file reaches its full size.
 	growthSteps = 16
+	// earlyPart says how much of a file may be left unused.
+	earlyPart = 4
 	// gatheredBytes is the size from which records are written without waiting for Flush.
 	gatheredBytes = 1 << 20
 )
@@ -63,7 +65,8 @@ func (l *Log) path(f *file) string {
 	return l.FS.PathJoin(l.Dir, f.name())
 }
 
-// startFile begins the next file. It repeats the pledge, so that any older file can be deleted.
+// startFile begins the next file. It repeats the pledge, so that any older file can be deleted once this one is synced.
+// That is left to the next vote's own sync, since each further one in a row brings a slow disk nearer to the leader's timeout.
 func (l *Log) startFile() {
 	next, preface := &file{number: 1}, &simplexpb.Preface{Version: limits.OrderVersion}
 	for _, f := range l.files {
@@ -83,7 +86,6 @@ func (l *Log) startFile() {
 	if l.pledge != nil {
 		l.write(&simplexpb.Record{Entry: &simplexpb.Record_Pledge{Pledge: l.pledge}})
 	}
-	l.err = l.Sync()
 }
 
 // provide opens a file that is about to be written, by renaming a spare one if there is any.
@@ -110,7 +112,8 @@ func (l *Log) seal() {
 }
 
 func (l *Log) append(record *simplexpb.Record) {
-	if l.newest().end >= l.FileBytes {
+	// A file that is nearly full ends just after a sync if it can, since sealing it then takes no other.
+	if f := l.newest(); f.end >= l.FileBytes || f.synced == f.end && f.end >= l.FileBytes-l.FileBytes/earlyPart {
 		l.seal()
 		l.startFile()
 	}
@@ -187,6 +190,9 @@ func (l *Log) dropFiles() {
 	newest := l.newest()
 	l.files = slices.DeleteFunc(l.files, func(f *file) bool {
 		if l.err != nil || f == newest || f.top >= l.floor {
+			return false
+		}
+		if newest.synced == 0 && l.Sync() != nil { // The only durable pledge may be in this file.
 			return false
 		}
 		if len(l.spares) < spareFiles {

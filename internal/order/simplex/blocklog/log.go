@@ -103,6 +103,7 @@ func Open(config Config) (*Log, error) {
 	l.signed = map[uint64]*simplexpb.SignedHeader{}
 	l.err = l.recover()
 	l.startFile()
+	l.err = l.Sync()
 	if l.err == nil && len(l.carried) > 0 {
 		l.moveCarried(l.files[len(l.files)-2])
 	}

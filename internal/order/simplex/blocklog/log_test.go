@@ -248,6 +248,24 @@ func TestPruningBoundsTheFolderAndKeepsThePledge(t *testing.T) {
 	}
 }
 
+func TestNoFileIsPrunedBeforeALaterOneHasThePledgeOnDisk(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	l := must(Open(Config{FS: fs, Dir: "log", FileBytes: 1}))
+	l.SetPledge(&simplexpb.Pledge{Voted: 7})
+	for height := uint64(1); height <= 6; height++ {
+		l.Add(hashAt(height), blockAt(height))
+	}
+	l.Prune(6)
+	for _, spare := range l.spares { // They may be used again at any time.
+		must(0, l.deleteFile(spare))
+	}
+	must(0, l.syncFolder(l.Dir))
+	l.FS = fs.CrashClone(vfs.CrashCloneCfg{})
+	if pledge := must(Open(l.Config)).Pledge(); pledge.GetVoted() != 7 {
+		t.Errorf("the pledge is %v", pledge)
+	}
+}
+
 func TestRestartReadsBackToTheCheckpointAndLittleFurther(t *testing.T) {
 	const blocks = 1000
 	for checkpoint, lowest := range map[uint64][2]uint64{0: {1, 1}, 300: {290, 300}, blocks: {850, 950}} {
