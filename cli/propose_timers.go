@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -13,12 +14,17 @@ import (
 
 func (app App) proposeTimers() *cobra.Command {
 	var except []string
+	var catchUp bool
 	verdict := new(wire.TimerVerdict)
 	command := app.proposal("timers LEDGER", "Release the timers that are held after a cut, or decide on those in doubt",
 		"timers repos --except repo/mature/loan7 --out release.proposal", 0,
 		func(proposal *wire.Proposal, _ []string, now standing) error {
-			if verdict.SizeVT() > 0 {
-				return proposeVerdict(proposal, proto.CloneOf(verdict), now)
+			own := proto.CloneOf(verdict)
+			if catchUp {
+				own.ReachedMs = min(now.TimeMs, time.Now().UnixMilli())
+			}
+			if own.SizeVT() > 0 {
+				return proposeVerdict(proposal, own, now)
 			}
 			if now.HeldTimers == nil {
 				return fmt.Errorf("%s holds no timers, so %w", now.Ledger, errNoChange)
@@ -37,7 +43,8 @@ func (app App) proposeTimers() *cobra.Command {
 	command.Flags().StringArrayVar(&verdict.Unfired, "unfired", nil, "let the timer in doubt with this `contract/name` fire"+named)
 	command.Flags().StringVar(&verdict.UnheardPeer, "unheard", "",
 		"let any call set timers again, since no lost call will be made again whose timers have fired on this `peer`")
-	for _, flag := range []string{"fired", "unfired", "unheard"} {
+	command.Flags().BoolVar(&catchUp, "catch-up", false, "after an outage, let all the timers fire that are due by now")
+	for _, flag := range []string{"fired", "unfired", "unheard", "catch-up"} {
 		command.MarkFlagsMutuallyExclusive("except", flag)
 	}
 	return command
@@ -55,7 +62,10 @@ func proposeVerdict(proposal *wire.Proposal, verdict *wire.TimerVerdict, now sta
 }
 
 func describeTimerVerdict(t table, verdict *wire.TimerVerdict) {
-	t.row("Change", fmt.Sprintf("DECIDE on timers in doubt, which were set up to block %d", verdict.GetHeight()))
+	t.row("Change", fmt.Sprintf("DECIDE on timers, which were set up to block %d", verdict.GetHeight()))
+	if ms := verdict.GetReachedMs(); ms > 0 {
+		t.row("  due by "+timestamp(ms), "fire at once, so approve only if that time has passed by your own clock")
+	}
 	for _, name := range verdict.GetFired() {
 		t.row("  has fired", fmt.Sprintf("%q ends as a split, and never fires", name))
 	}

@@ -84,6 +84,6 @@ its timer's removal. Only the ledger's own tests caught the other two: removing 
 
 ## What is left
 
-- Operators cannot speed up the catching up. After two days of outage, timers are late for five hours, and so are those that are set meanwhile.
+- After two days of outage, timers are late for five hours unless [operators vouch for the time](bugs/timers-late-after-an-outage.md).
 - A party's listing looks at every timer under its prefix, as a listing of keys does.
 - The limits are constants, and no proposal changes them.

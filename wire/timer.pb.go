@@ -167,7 +167,7 @@ func (x *HeldTimers) GetPeers() []string {
 	return nil
 }
 
-// TimerVerdict is the operators' word on timers that may have fired in lost blocks. From format 8.
+// TimerVerdict is the operators' word on timers that may have fired in lost blocks, or on their clock. From format 8.
 type TimerVerdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last block whose timers are meant.
@@ -176,7 +176,9 @@ type TimerVerdict struct {
 	Fired   []string `protobuf:"bytes,2,rep,name=fired,proto3" json:"fired,omitempty"`
 	Unfired []string `protobuf:"bytes,3,rep,name=unfired,proto3" json:"unfired,omitempty"`
 	// A peer that has not been heard since a cut. No call will be made again whose timers have fired there.
-	UnheardPeer   string `protobuf:"bytes,4,opt,name=unheard_peer,json=unheardPeer,proto3" json:"unheard_peer,omitempty"`
+	UnheardPeer string `protobuf:"bytes,4,opt,name=unheard_peer,json=unheardPeer,proto3" json:"unheard_peer,omitempty"`
+	// This time has really come, so the timers' clock may go there at once.
+	ReachedMs     int64 `protobuf:"varint,5,opt,name=reached_ms,json=reachedMs,proto3" json:"reached_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +241,13 @@ func (x *TimerVerdict) GetUnheardPeer() string {
 	return ""
 }
 
+func (x *TimerVerdict) GetReachedMs() int64 {
+	if x != nil {
+		return x.ReachedMs
+	}
+	return 0
+}
+
 var File_calltree_v1_timer_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_timer_proto_rawDesc = "" +
@@ -255,12 +264,14 @@ const file_calltree_v1_timer_proto_rawDesc = "" +
 	"HeldTimers\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\tR\bprefixes\x12\x15\n" +
-	"\x05peers\x18\xae\x03 \x03(\tR\x05peers\"y\n" +
+	"\x05peers\x18\xae\x03 \x03(\tR\x05peers\"\x98\x01\n" +
 	"\fTimerVerdict\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05fired\x18\x02 \x03(\tR\x05fired\x12\x18\n" +
 	"\aunfired\x18\x03 \x03(\tR\aunfired\x12!\n" +
-	"\funheard_peer\x18\x04 \x01(\tR\vunheardPeerB#Z!harbourline.example/calltree/wireb\x06proto3"
+	"\funheard_peer\x18\x04 \x01(\tR\vunheardPeer\x12\x1d\n" +
+	"\n" +
+	"reached_ms\x18\x05 \x01(\x03R\treachedMsB#Z!harbourline.example/calltree/wireb\x06proto3"
 
 var (
 	file_calltree_v1_timer_proto_rawDescOnce sync.Once

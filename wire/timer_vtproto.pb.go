@@ -175,6 +175,11 @@ func (m *TimerVerdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReachedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReachedMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.UnheardPeer) > 0 {
 		i -= len(m.UnheardPeer)
 		copy(dAtA[i:], m.UnheardPeer)
@@ -288,6 +293,9 @@ func (m *TimerVerdict) SizeVT() (n int) {
 	l = len(m.UnheardPeer)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReachedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReachedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -769,6 +777,25 @@ func (m *TimerVerdict) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnheardPeer = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachedMs", wireType)
+			}
+			m.ReachedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReachedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1303,6 +1330,25 @@ func (m *TimerVerdict) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnheardPeer = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachedMs", wireType)
+			}
+			m.ReachedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReachedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/fate"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -192,6 +194,16 @@ func (w cutWorld) loseFinishedSale() (serial uint64) {
 	w.wantClaimed("b", "d")
 	w.wantClaimed("c", "d")
 	return serial
+}
+
+func TestAHolderEndsADealThatAThirdLedgerHasFinishedWithNoGuess(t *testing.T) {
+	w := newCutWorld(t, nil)
+	w.loseFinishedSale()
+	var verdict error
+	if len(w.ledger("b").Holds("", "a")) > 0 {
+		verdict = errors.New("the hold stays past its deadline")
+	}
+	knownbug.Expect(t, verdict, "the hold stays")
 }
 
 func TestATreeFromBeforeACutIsSettledWithNoExpulsion(t *testing.T) {

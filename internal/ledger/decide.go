@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
@@ -152,6 +153,10 @@ func (l *trees) handOn(p *presence, fault *wire.Fault, memo *ledgerpb.Memo) {
 		(len(p.owner.Holds()) > 0 || len(p.peers) > 0 && p.Attempt.Number > 1)
 	if depends || hadItsTurn {
 		priority = l.nextPriority()
+	}
+	// Its submitter may have any number of such calls, each of which would take a whole deadline.
+	if hadItsTurn && p.Attempt.Number > 1 && p.Attempt.Firing == nil {
+		l.enrolParty(strings.Clone(p.Tree.Signers[0])).OldestPriority = priority
 	}
 	inTurn := p.Attempt.InTurn || l.has(rule.BranchesTakeTurns) && fault.GetCause() == string(reason.BranchesCompete)
 	memo.Priority, memo.InTurn, memo.OneByOne = priority, inTurn, p.Attempt.OneByOne

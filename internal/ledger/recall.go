@@ -149,7 +149,11 @@ func (l *strand) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 // succeed prepares the memo of a retry, from that of the attempt that was refused.
 func (l *ids) succeed(key string, outcome *wire.Outcome, last, next *ledgerpb.Memo) {
 	l.dropBulk(key, last)
+	fresh, oldest := next.Priority, l.party(outcome.Signers[0]).GetOldestPriority()
 	l.takeOver(outcome.Fault, last, next)
+	if next.Priority < oldest && oldest < fresh { // A later one is from before the time was set back.
+		next.Priority = fresh
+	}
 }
 
 // takeOver gives a retry its age and its way of running.

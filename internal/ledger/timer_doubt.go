@@ -196,7 +196,7 @@ func (a agenda) isInDoubt(t *timer) bool {
 	return a.mayHaveFired(t) || a.mayBeAnother(t.contract, t.SetTimer)
 }
 
-// judgeTimers enacts the operators' word on timers that are in doubt.
+// judgeTimers enacts the operators' word on timers that are in doubt, or on their clock.
 func (l firings) judgeTimers(verdict *wire.TimerVerdict) *wire.Fault {
 	if flaw := request.FlawOfVerdict(l.charter.Cut, verdict); flaw != nil {
 		return l.faultOf(contract.Invalid, flaw.Cause, flaw.Details)
@@ -211,6 +211,9 @@ func (l firings) judgeTimers(verdict *wire.TimerVerdict) *wire.Fault {
 	}
 	for _, t := range unfired {
 		l.clear(t)
+	}
+	if all := l.clock.Agenda; all != nil {
+		all.ReachedMs = max(all.ReachedMs, min(verdict.ReachedMs, l.clock.TimeMs))
 	}
 	if verdict.UnheardPeer != "" {
 		for _, period := range l.changeCut().Unlisted {

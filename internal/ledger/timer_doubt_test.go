@@ -9,6 +9,8 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/knownbug"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
@@ -127,4 +129,35 @@ func TestOperatorsCanEndTheDoubtsThatAnUnheardPeerLeaves(t *testing.T) {
 	w.live(3000)
 	require.Equal(t, "11 1", w.count("a")+" "+w.count("b"))
 	w.requireNoTimers()
+}
+
+func TestOperatorsCanHaveTimersCatchUpAfterAnOutage(t *testing.T) {
+	const dayMs = 24 * 3600_000
+	w := newTimerWorld(t)
+	timers := fmt.Sprintf("at x %d [ add n 1 ] at y %d [ add n 10 ] at z %d [ add n 100 ]", dayMs, 2*dayMs, 3*dayMs)
+	w.submit(w.call("set", "a", timers))
+	w.nowMs += 2 * dayMs
+	w.live(5000)
+	require.Equal(t, "0", w.count("a"))
+	for _, step := range []struct {
+		days int64
+		want string
+	}{{1, "1"}, {9, "11"}} {
+		require.Empty(t, w.enactOnly("a", w.timerVerdict(&wire.TimerVerdict{ReachedMs: testbed.StartMs + step.days*dayMs})))
+		w.live(3000)
+		require.Equal(t, step.want, w.count("a"))
+	}
+	w.skew["a"] = 2 * dayMs
+	w.live(3000)
+	require.Equal(t, "11", w.count("a"), "nobody has vouched for a later leap")
+}
+
+func TestAFiringThatSetsChainsInAnotherOrderPaysOnce(t *testing.T) {
+	const early, late = `at x 1500 [ at z 0 [ "charge" ] ] `, `at y 20000 [ at w 0 [ call b [ add n 10 ] ] ] `
+	w := lendAgain(t, "at first 0 [ "+early+late+" ]", "at first 0 [ "+late+early+" ]")
+	var verdict error
+	if count := w.count("b"); count != "1" {
+		verdict = fmt.Errorf("the count is %s", count)
+	}
+	knownbug.Expect(t, verdict, "the count is 2")
 }

@@ -135,6 +135,24 @@ func TestARetryThatHasHadItsLockAndMissedItsDeadlineGoesBehindATimer(t *testing.
 	require.Empty(t, w.firings(wire.Status_STATUS_REFUSED))
 }
 
+func TestAMembersOldRetriesTakeOneTurnBetweenThem(t *testing.T) {
+	w := newTimerWorld(t)
+	w.submit(w.call("set", "a", "at x 1500 [ call c [ ] add n 1 ]"))
+	holder, waiter := w.call("holder", "a", "cancel x call b [ ]"), w.call("waiter", "a", "cancel x call d [ ]")
+	holder.DeadlineMs, waiter.DeadlineMs = 700, 300
+	w.cut["a>b"], w.cut["a>c"], w.cut["a>d"] = true, true, true
+	w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{w.sign(holder, 2), w.sign(waiter, 1)}})
+	w.pass(900)
+	require.EqualValues(t, reason.DeadlinePassed, w.outcomes["holder"].Fault.GetCause())
+	require.Equal(t, wire.Status_STATUS_REFUSED, w.outcomes["waiter"].Status)
+	w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{w.sign(waiter, 2)}})
+	w.pass(150)
+	w.cut["a>c"] = false
+	w.pass(100)
+	require.Equal(t, "1", w.count("a"))
+	require.Empty(t, w.firings(wire.Status_STATUS_REFUSED))
+}
+
 // eventsOf has the name and the parties of each event in a member's history, or in everyone's if no member is named.
 func (w *world) eventsOf(member string) (events []string) {
 	for _, block := range w.executed {

@@ -14,7 +14,8 @@ const notableTimerLag = time.Minute
 
 func timerWarnings(timers ledger.TimerView) (warnings []string) {
 	if timers.LagMs >= notableTimerLag.Milliseconds() {
-		warnings = append(warnings, fmt.Sprintf("%sthey are %d minutes behind, after an outage or a leap of the clocks",
+		warnings = append(warnings, fmt.Sprintf("%sthey are %d minutes behind, after an outage or a leap of the clocks; "+
+			"if the time is right, see `propose timers --catch-up`",
 			reason.LateTimers, timers.LagMs/time.Minute.Milliseconds()))
 	} else if timers.LateMs >= notableTimerLag.Milliseconds() {
 		warnings = append(warnings, fmt.Sprintf("%sone has been due for over %d min, since many are due or it is refused; see `timers`",

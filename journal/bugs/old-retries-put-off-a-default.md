@@ -8,6 +8,9 @@
 ledger's lock or waited for it, so a tree that has left its root loses its age at a later attempt's miss. Taking it at the first let a junior
 pass an elder that had only waited, which the transcript `locks` showed.
 
-**Cost.** A call that waits on another ledger through two whole deadlines goes behind those that came meanwhile.
+That alone left the script's timer 20 s late, since each of 24 old calls still had one turn. So when a later attempt misses in that way, all of its
+submitter's retries lose the ages that they had by then.
 
-**Test.** `TestARetryThatHasHadItsLockAndMissedItsDeadlineGoesBehindATimer`.
+**Cost.** A call that waits on another ledger through two whole deadlines goes behind those that came meanwhile, and so do its submitter's other retries.
+
+**Tests.** `TestARetryThatHasHadItsLockAndMissedItsDeadlineGoesBehindATimer`, `TestAMembersOldRetriesTakeOneTurnBetweenThem`.

@@ -326,10 +326,12 @@ type Party struct {
 	// No id of its that has been withdrawn is higher than this.
 	HighestWithdrawn string `protobuf:"bytes,7,opt,name=highest_withdrawn,json=highestWithdrawn,proto3" json:"highest_withdrawn,omitempty"`
 	// The drafts that it has sent and that are still stored, and the size of their calls.
-	Drafts        uint32 `protobuf:"varint,8,opt,name=drafts,proto3" json:"drafts,omitempty"`
-	DraftBytes    uint64 `protobuf:"varint,9,opt,name=draft_bytes,json=draftBytes,proto3" json:"draft_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Drafts     uint32 `protobuf:"varint,8,opt,name=drafts,proto3" json:"drafts,omitempty"`
+	DraftBytes uint64 `protobuf:"varint,9,opt,name=draft_bytes,json=draftBytes,proto3" json:"draft_bytes,omitempty"`
+	// From format 8: none of its retries keeps an age from before this priority.
+	OldestPriority int64 `protobuf:"varint,460,opt,name=oldest_priority,json=oldestPriority,proto3" json:"oldest_priority,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Party) Reset() {
@@ -421,6 +423,13 @@ func (x *Party) GetDrafts() uint32 {
 func (x *Party) GetDraftBytes() uint64 {
 	if x != nil {
 		return x.DraftBytes
+	}
+	return 0
+}
+
+func (x *Party) GetOldestPriority() int64 {
+	if x != nil {
+		return x.OldestPriority
 	}
 	return 0
 }
@@ -590,7 +599,7 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\fraw_prefixes\x18\x11 \x03(\tR\vrawPrefixes\"@\n" +
 	"\tActivated\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x98\x02\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xc2\x02\n" +
 	"\x05Party\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\tR\ahighest\x12#\n" +
@@ -601,7 +610,8 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\x11highest_withdrawn\x18\a \x01(\tR\x10highestWithdrawn\x12\x16\n" +
 	"\x06drafts\x18\b \x01(\rR\x06drafts\x12\x1f\n" +
 	"\vdraft_bytes\x18\t \x01(\x04R\n" +
-	"draftBytes\"\xa2\x01\n" +
+	"draftBytes\x12(\n" +
+	"\x0foldest_priority\x18\xcc\x03 \x01(\x03R\x0eoldestPriority\"\xa2\x01\n" +
 	"\x04Memo\x12\x12\n" +
 	"\x04leaf\x18\x01 \x01(\fR\x04leaf\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +

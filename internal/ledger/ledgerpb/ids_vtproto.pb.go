@@ -309,6 +309,13 @@ func (m *Party) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OldestPriority != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestPriority))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.DraftBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DraftBytes))
 		i--
@@ -635,6 +642,9 @@ func (m *Party) SizeVT() (n int) {
 	}
 	if m.DraftBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DraftBytes))
+	}
+	if m.OldestPriority != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestPriority))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1635,6 +1645,25 @@ func (m *Party) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DraftBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestPriority", wireType)
+			}
+			m.OldestPriority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestPriority |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -110,7 +110,7 @@ func FlawOfVerdict(cut *wire.CutState, verdict *wire.TimerVerdict) *Flaw {
 	switch {
 	case len(patterns) > limits.KeptTimerPrefixes || slices.ContainsFunc(patterns, func(p string) bool { return len(p) > longest }):
 		return flaw(reason.TooManyNamed, limits.KeptTimerPrefixes, longest)
-	case (peer != "" || len(patterns) == 0) && !slices.ContainsFunc(cut.GetUnlisted(), awaited):
+	case (peer != "" || len(patterns) == 0 && verdict.GetReachedMs() <= 0) && !slices.ContainsFunc(cut.GetUnlisted(), awaited):
 		return flaw(reason.NotUnheard, fmt.Sprintf("%.80q", peer))
 	}
 	for i, pattern := range patterns {

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/timer.proto.
  */
 export const file_calltree_v1_timer: GenFile = /*@__PURE__*/
-  fileDesc("ChdjYWxsdHJlZS92MS90aW1lci5wcm90bxILY2FsbHRyZWUudjEiXwoGRmlyaW5nEgwKBG5hbWUYASABKAkSDgoGZHVlX21zGAIgASgDEg8KB3BhcnRpZXMYAyADKAkSEQoJcmVqZWN0aW9uGAQgASgJEhMKC3JlamVjdGVkX2J5GAUgASgJIj4KCkhlbGRUaW1lcnMSDgoGaGVpZ2h0GAEgASgEEhAKCHByZWZpeGVzGAIgAygJEg4KBXBlZXJzGK4DIAMoCSJUCgxUaW1lclZlcmRpY3QSDgoGaGVpZ2h0GAEgASgEEg0KBWZpcmVkGAIgAygJEg8KB3VuZmlyZWQYAyADKAkSFAoMdW5oZWFyZF9wZWVyGAQgASgJQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z");
+  fileDesc("ChdjYWxsdHJlZS92MS90aW1lci5wcm90bxILY2FsbHRyZWUudjEiXwoGRmlyaW5nEgwKBG5hbWUYASABKAkSDgoGZHVlX21zGAIgASgDEg8KB3BhcnRpZXMYAyADKAkSEQoJcmVqZWN0aW9uGAQgASgJEhMKC3JlamVjdGVkX2J5GAUgASgJIj4KCkhlbGRUaW1lcnMSDgoGaGVpZ2h0GAEgASgEEhAKCHByZWZpeGVzGAIgAygJEg4KBXBlZXJzGK4DIAMoCSJoCgxUaW1lclZlcmRpY3QSDgoGaGVpZ2h0GAEgASgEEg0KBWZpcmVkGAIgAygJEg8KB3VuZmlyZWQYAyADKAkSFAoMdW5oZWFyZF9wZWVyGAQgASgJEhIKCnJlYWNoZWRfbXMYBSABKANCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
 
 /**
  * Firing marks a tree that a timer has started. Its only signer is @LEDGER:CONTRACT, which is no member.
@@ -95,7 +95,7 @@ export const HeldTimersSchema: GenMessage<HeldTimers> = /*@__PURE__*/
   messageDesc(file_calltree_v1_timer, 1);
 
 /**
- * TimerVerdict is the operators' word on timers that may have fired in lost blocks. From format 8.
+ * TimerVerdict is the operators' word on timers that may have fired in lost blocks, or on their clock. From format 8.
  *
  * @generated from message calltree.v1.TimerVerdict
  */
@@ -125,6 +125,13 @@ export type TimerVerdict = Message<"calltree.v1.TimerVerdict"> & {
    * @generated from field: string unheard_peer = 4;
    */
   unheardPeer: string;
+
+  /**
+   * This time has really come, so the timers' clock may go there at once.
+   *
+   * @generated from field: int64 reached_ms = 5;
+   */
+  reachedMs: bigint;
 };
 
 /**
