@@ -31,7 +31,8 @@ func TestOutsideASearchForAnOldHoldOutlastsTheNodesStates(t *testing.T) {
 		return ""
 	})
 	books, err := witness.Books(t.Context(), connector.Inquiry{Through: late.ID})
-	if err != nil || len(books.Held) != 2 || books.Held[0].ID != old.ID || books.Held[1].ID != late.ID || books.Confirmed.Count != 1 {
+	held := books.Held
+	if err != nil || len(held) != 2 || held[0].ID != old.ID || held[1].ID != late.ID || books.Confirmed.Count != 1 {
 		t.Errorf("the books are %+v, and the error is %v", books, err)
 	}
 }
