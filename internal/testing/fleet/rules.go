@@ -187,7 +187,9 @@ func (r *replica) checkDeposed(seat int) {
 	// A newcomer gives up the lead as it executes its handover, which may be after its term has begun.
 	replaced := r.changedHands(seat, min(r.ledFrom, max(leader.published, 1)-1))
 	steppedDown := r.sawStepDown(leader)
-	if r.calmAt == 0 && leader.honest() && (led || r.Calm()) && !replaced && !steppedDown && !r.movedForPlace(leader) {
+	// A newcomer must not lead before the other ledgers have linked to it, and a wish for a later term counts for its term too.
+	passedOver := !led && r.passesThrough() && r.changedHands(seat, r.heightBefore(newcomerSitsOut))
+	if r.calmAt == 0 && leader.honest() && (led || r.Calm()) && !passedOver && !replaced && !steppedDown && !r.movedForPlace(leader) {
 		r.unlessWelcomingBack(seat, func() { r.Violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name) })
 	}
 }
@@ -211,10 +213,14 @@ func (r *replica) unlessWelcomingBack(seat int, violate func()) {
 	})
 }
 
+// passesThrough reports whether the term that ends has taken less than any timeout, as one on an election's way does.
+func (r *replica) passesThrough() bool {
+	return r.driver.Plans() && r.Now() < r.ledSince+50*time.Millisecond
+}
+
 func (r *replica) followFirstSeat(former, leader int) {
-	// An election that only passes through the first seat does not remove it. That takes less than any timeout.
-	passing := r.driver.Plans() && r.Now() < r.ledSince+50*time.Millisecond
-	passedOver := r.driver.View().Height == r.ledFrom && (passing || r.changedHands(0, r.heightBefore(newcomerSitsOut)))
+	// An election that only passes through the first seat does not remove it.
+	passedOver := r.driver.View().Height == r.ledFrom && (r.passesThrough() || r.changedHands(0, r.heightBefore(newcomerSitsOut)))
 	if leader == 0 {
 		r.returns++
 		if r.honest() {
