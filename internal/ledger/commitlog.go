@@ -19,7 +19,8 @@ import (
 //	#c/PEER/s SEQUENCE SERIAL    what this ledger has sent
 //	#c/PEER/t SEQUENCE SERIAL    what it has taken, and applied
 //
-// The serial is the record's first, since a large batch has several records. They are kept for the retention of ids. Only a new
+// A large batch has several records, so the key ends in the record's first serial. From format 8, a record of new commits has
+// their place there instead, since serials are random and a log is numbered in the order in which commits are applied. They are kept for the retention of ids. Only a new
 // record makes old ones go, so none is lost while the peer is down.
 //
 // A root that has lost a commit whose record is gone bars the id by its date. So a participant keeps, for good, the commits whose
@@ -46,7 +47,9 @@ type commitLog struct {
 	// The record that is being filled: its batch, its first serial, and its commits, encoded.
 	sequence, first uint64
 	pending         []byte
-	commit          ledgerpb.Commit
+	// placed counts the records that have had a place in this block.
+	placed uint32
+	commit ledgerpb.Commit
 }
 
 func (l *peering) openCommitLogs(p *peer) {
@@ -115,21 +118,44 @@ func (c *commitLog) add(counted uint32, t *ledgerpb.Tree, proof []byte) {
 
 func (c *commitLog) flush() {
 	if len(c.pending) > 0 {
-		c.write(&ledgerpb.Record{Sequence: c.sequence}, c.first, c.pending)
+		c.writeAs(&ledgerpb.Record{Sequence: c.sequence}, c.nextPlace(c.first), c.pending)
 		c.pending = c.pending[:0]
 	}
 }
 
-// write stores a record, with any further fields that are encoded already. Like a page of memos, it passes the state digest by,
+func (c *commitLog) endBlock() {
+	c.flush()
+	c.placed = 0
+}
+
+func serialName(serial uint64) string {
+	return hex.EncodeToString(binary.BigEndian.AppendUint64(nil, serial))
+}
+
+// nextPlace returns a name for a record that sorts after those of its batch so far.
+func (c *commitLog) nextPlace(first uint64) string {
+	if !c.ledger.has(rule.RecordsKeepOrder) {
+		return serialName(first)
+	}
+	c.placed++
+	return "p" + hex.EncodeToString(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, c.ledger.chain.Height), c.placed))
+}
+
+// write stores a record under a serial.
+func (c *commitLog) write(record *ledgerpb.Record, first uint64) {
+	c.writeAs(record, serialName(first), nil)
+}
+
+// writeAs stores a record, with any further fields that are encoded already. Like a page of memos, it passes the state digest by,
 // which has the batch.
-func (c *commitLog) write(record *ledgerpb.Record, first uint64, more []byte) {
+func (c *commitLog) writeAs(record *ledgerpb.Record, name string, more []byte) {
 	l := c.ledger
 	if record.Sequence <= c.Gone {
 		return
 	}
 	record.TimeMs, record.ActiveMs = l.clock.TimeMs, l.clock.ActiveMs
 	value := append(appendEncoded(make([]byte, 0, record.SizeVT()+len(more)), record), more...)
-	l.store.Store.Set(c.key(record.Sequence)+hex.EncodeToString(binary.BigEndian.AppendUint64(nil, first)), value)
+	l.store.Store.Set(c.key(record.Sequence)+name, value)
 	l.chain.BytesSinceCheckpoint += uint64(len(value))
 	if oldMs := l.clock.ActiveMs - l.charter.Limits.IdRetentionMs; c.OldestMs+pruneEveryMs < oldMs && c.peer.Restart == nil {
 		c.prune(oldMs)

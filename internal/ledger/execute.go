@@ -174,8 +174,8 @@ func (l *Ledger) closeBlock(result *Result) {
 	l.emitAwaited()
 	l.showOutcomes()
 	for _, p := range l.peers {
-		p.sentLog.flush()
-		p.takenLog.flush()
+		p.sentLog.endBlock()
+		p.takenLog.endBlock()
 		p.makeUpForJam()
 		p.tellFates(l.format())
 	}

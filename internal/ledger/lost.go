@@ -111,7 +111,7 @@ func (v levelling) tellDropped(dropped ...*ledgerpb.Commit) {
 		}
 	}
 	v.tell(&ledgerpb.Record{Dropped: dropped})
-	v.sentLog.write(&ledgerpb.Record{Sequence: v.Filling(), Dropped: dropped}, dropped[0].Serial, nil)
+	v.sentLog.write(&ledgerpb.Record{Sequence: v.Filling(), Dropped: dropped}, dropped[0].Serial)
 }
 
 // tell sends news of a split. A closed ledger opens only once the peer has acted on it.
@@ -227,7 +227,7 @@ func (v levelling) takeTaken(record *ledgerpb.Record) {
 		v.Open(0)
 		sequence = v.Filling()
 	}
-	v.sentLog.write(&ledgerpb.Record{Sequence: sequence, Commits: commits}, commits[0].Serial, nil)
+	v.sentLog.write(&ledgerpb.Record{Sequence: sequence, Commits: commits}, commits[0].Serial)
 }
 
 // nameLostAtRoot takes the peer's word that it has had a commit of this ledger's which the cut has lost.

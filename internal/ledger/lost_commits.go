@@ -48,7 +48,7 @@ func (v levelling) sendLostCommits() {
 			v.Open(0)
 			record := &ledgerpb.Record{Sequence: v.Filling(), Commits: []*ledgerpb.Commit{commit}}
 			v.tell(record)
-			v.sentLog.write(record, v.Told, nil)
+			v.sentLog.write(record, v.Told)
 		}
 	}
 	if v.owedLostCommits() { // The acknowledgement brings the block that goes on.

@@ -23,7 +23,7 @@ func (l *peering) recordSettled(root *peer, settled *ledgerpb.Settled, proof []b
 	}
 	commit.Proof = proof // A root that loses the commit finds the other participants in it.
 	root.Open(0)
-	root.sentLog.write(&ledgerpb.Record{Sequence: root.Filling(), Dropped: []*ledgerpb.Commit{commit}}, commit.Serial, nil)
+	root.sentLog.write(&ledgerpb.Record{Sequence: root.Filling(), Dropped: []*ledgerpb.Commit{commit}}, commit.Serial)
 }
 
 // reportAborted stands in for the acknowledgements that a restart throws away, since those said which commits were dropped.

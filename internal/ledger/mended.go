@@ -20,7 +20,7 @@ import (
 func (v levelling) keepNews(record *ledgerpb.Record, serial uint64) {
 	record.Sequence = v.Received
 	if v.l.has(rule.SplitsMended) && v.Cuts > 0 {
-		v.takenLog.write(record, serial, nil)
+		v.takenLog.write(record, serial)
 	}
 }
 
@@ -36,7 +36,7 @@ func (v levelling) restate(commits []*ledgerpb.Commit) {
 		} else if v.takenLog.serials(commit.Sequence)[commit.Serial] {
 			mended := []*ledgerpb.Commit{commit}
 			v.tell(&ledgerpb.Record{Mended: mended})
-			v.sentLog.write(&ledgerpb.Record{Sequence: v.Filling(), Mended: mended}, commit.Serial, nil)
+			v.sentLog.write(&ledgerpb.Record{Sequence: v.Filling(), Mended: mended}, commit.Serial)
 		}
 	}
 }

@@ -2,12 +2,14 @@ package ledger_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"harbourline.example/calltree/internal/protocol/numbered"
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -15,8 +17,10 @@ import (
 
 func (w cutWorld) entriesOn(name string) (entries []string) {
 	state := w.ledger(name).State()
-	for number := int64(1); state[numbered.Entry("s/n/@log", number)] != ""; number++ {
-		entries = append(entries, strings.Trim(state[numbered.Entry("s/n/@log", number)], `"`))
+	for _, key := range slices.Sorted(maps.Keys(state)) {
+		if strings.HasPrefix(key, "s/n/@log/") {
+			entries = append(entries, strings.Trim(state[key], `"`))
+		}
 	}
 	return entries
 }
@@ -123,4 +127,26 @@ func TestMembersWhoShareATurnTakeItsRoomOnce(t *testing.T) {
 	}
 	w.run()
 	w.wantLog("alice", "bob")
+}
+
+// The commits of one block fill several records, and none has reached c when it is cut.
+func TestCommitsThatAreSentAgainAfterACutKeepTheirOrder(t *testing.T) {
+	const deals = 300
+	w := newCutWorld(t, nil)
+	var calls [][]byte
+	for n := range deals {
+		id := fmt.Sprintf("%s-%d", strings.Repeat("invoice", 8), n)
+		calls = append(calls, testbed.SignCall(w.call(id, "a", fmt.Sprintf("start c [ append n %d ] call b [ append n %[1]d ]", n)), 1))
+	}
+	w.block(w.ledger("a"), &wire.Payload{Calls: calls})
+	w.flow("a", "c")
+	w.cut["a>c"] = true
+	w.settle()
+	require.Len(t, w.entriesOn("b"), deals)
+	require.Empty(t, w.entriesOn("c"))
+	cut := must(w.ledger("c").Cut(w.ledger("c").Checkpoint(), ledger.CutTerms{}))
+	clear(w.cut)
+	w.accept(cut, "a", "b", "d")
+	w.run()
+	require.Equal(t, w.entriesOn("b"), w.entriesOn("c"))
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,7 +17,8 @@ import (
 //
 // Sending those at once would be simpler. But the peer may have applied one under another number, and would call it lost.
 
-// unshownPrefix is followed by a peer and a serial. The value is a Commit. None outlasts the levelling.
+// unshownPrefix is followed by a peer and a serial. The value is a Commit, whose Sequence is its place in the list from format 8.
+// None outlasts the levelling.
 const unshownPrefix = "#ln/"
 
 func (v peerLosses) unshownKey(serial uint64) string {
@@ -40,9 +42,14 @@ func (v levelling) noteUnshown() {
 	next := func(after string) (string, *ledgerpb.Record) {
 		return v.sentLog.next(after, shared, stream.StartOf(v.Sent))
 	}
+	var place uint64
 	for key, record := next(""); record != nil; key, record = next(key) {
 		for _, commit := range record.Commits {
 			if record.Sequence <= endOf(r.Theirs.TakenEnds, record.Sequence) && v.l.isUnapplied(commit) {
+				if v.l.has(rule.RecordsKeepOrder) {
+					place++
+					commit.Sequence = place
+				}
 				v.l.store.Set(v.unshownKey(commit.Serial), encode(commit))
 			}
 		}
@@ -71,6 +78,12 @@ func (v peerLosses) takeUnshown() (commits []*ledgerpb.Commit) {
 	for _, key := range keys {
 		v.l.store.Delete(key)
 	}
+	if v.l.has(rule.RecordsKeepOrder) {
+		slices.SortStableFunc(commits, func(a, b *ledgerpb.Commit) int { return cmp.Compare(a.Sequence, b.Sequence) })
+		for _, commit := range commits {
+			commit.Sequence = 0
+		}
+	}
 	return commits
 }
 
@@ -92,7 +105,7 @@ func (v levelling) sendUnshown(done *ledgerpb.Done) {
 		v.Open(0)
 		record := &ledgerpb.Record{Sequence: v.Filling(), Commits: []*ledgerpb.Commit{commit}}
 		v.tell(record)
-		v.sentLog.write(record, commit.Serial, nil)
+		v.sentLog.writeAs(record, v.sentLog.nextPlace(commit.Serial), nil)
 		if v.Restart.DoneIn > 0 { // None counts as applied before the peer has answered.
 			v.Restart.DoneIn = v.Filling()
 		}
