@@ -17,7 +17,8 @@ func (c *Client) AskPort(ctx context.Context, signer Signer, ledger string, quer
 	if err := request.CheckPortQuery(query); err != nil {
 		return receipt.Statement{}, rejected(contract.Invalid, "", err)
 	}
-	if query.GetBookings() != nil { // They are the same in every format.
+	// Bookings have gained something only for an audit, which has listed the open orders first.
+	if _, stated := c.fitting.Load(ledger); query.GetBookings() != nil && !stated {
 		return c.query(ctx, ledger, signer, &wire.Query{Port: query})
 	}
 	return c.askWhole(ctx, signer, ledger, query)

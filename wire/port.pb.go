@@ -1038,7 +1038,9 @@ type PortReply struct {
 	More bool         `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	Open []*OpenOrder `protobuf:"bytes,4,rep,name=open,proto3" json:"open,omitempty"`
 	// No message that a client reads has a packed field, so strict readers need not know them.
-	Bookings      []Booking `protobuf:"varint,5,rep,name=bookings,proto3,enum=calltree.v1.Booking" json:"bookings,omitempty"`
+	Bookings []Booking `protobuf:"varint,5,rep,name=bookings,proto3,enum=calltree.v1.Booking" json:"bookings,omitempty"`
+	// For a witness or an auditor: those of the split ids whose holds the outside system had released. Nobody has written them off.
+	Cancelled     [][]byte `protobuf:"bytes,6,rep,name=cancelled,proto3" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,6 +1106,13 @@ func (x *PortReply) GetOpen() []*OpenOrder {
 func (x *PortReply) GetBookings() []Booking {
 	if x != nil {
 		return x.Bookings
+	}
+	return nil
+}
+
+func (x *PortReply) GetCancelled() [][]byte {
+	if x != nil {
+		return x.Cancelled
 	}
 	return nil
 }
@@ -1496,13 +1505,14 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"\vPortAccount\x12-\n" +
 	"\x05deals\x18\x01 \x03(\v2\x17.calltree.v1.NamedOrderR\x05deals\" \n" +
 	"\fBookingQuery\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\fR\x03ids\"\xc6\x01\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\"\xe4\x01\n" +
 	"\tPortReply\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.calltree.v1.PortStatusR\x06status\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12*\n" +
 	"\x04open\x18\x04 \x03(\v2\x16.calltree.v1.OpenOrderR\x04open\x124\n" +
-	"\bbookings\x18\x05 \x03(\x0e2\x14.calltree.v1.BookingB\x02\x10\x00R\bbookings\"\x9e\x04\n" +
+	"\bbookings\x18\x05 \x03(\x0e2\x14.calltree.v1.BookingB\x02\x10\x00R\bbookings\x12\x1c\n" +
+	"\tcancelled\x18\x06 \x03(\fR\tcancelled\"\x9e\x04\n" +
 	"\n" +
 	"PortStatus\x12%\n" +
 	"\x04port\x18\x01 \x01(\v2\x11.calltree.v1.PortR\x04port\x12\x14\n" +

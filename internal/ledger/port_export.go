@@ -23,7 +23,7 @@ import (
 //
 //	#port/NAME              the settings, the ids that were drawn, and the tally
 //	#port/NAME/open/ID      an order
-//	#port/NAME/closed/ID    "booked" or "split", for the few ids that the store marks
+//	#port/NAME/closed/ID    "booked", "split" or "cancelled", for the few ids that the store marks
 //
 // Trees stay behind. A try that had no answer is therefore exported as a cancel, since no vote covers it. A hold is exported as a
 // split, since its root may have committed, and only governance can say.
@@ -138,7 +138,9 @@ func (o *exportedOrder) check() error {
 	return errors.Join(errs...)
 }
 
-var markNames = map[wire.Booking]string{wire.Booking_BOOKING_BOOKED: "booked", wire.Booking_BOOKING_SPLIT: "split"}
+var markNames = map[wire.Booking]string{
+	wire.Booking_BOOKING_BOOKED: "booked", wire.Booking_BOOKING_SPLIT: "split", cancelledMark: "cancelled",
+}
 
 // export yields the lines of every port, in a fixed order.
 func (l porting) export(yield func(key string, value []byte) bool) {
@@ -210,7 +212,7 @@ func parsePortLine(key string, value []byte) (line portLine, err error) {
 			}
 		}
 		if line.mark == wire.Booking_BOOKING_UNSPECIFIED {
-			err = errors.New("it is neither open, nor closed as booked or split")
+			err = errors.New("it is neither open, nor closed as booked, split or cancelled")
 		}
 	}
 	if err == nil && nested && digits != line.id.String() {

@@ -150,7 +150,8 @@ func TestAForgottenOrderIsInThePortsJournal(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, []port.Booked{{Order: id, Root: "b", Submitter: "alice", ID: "x", Terms: []byte("terms")}}, journal.Orders)
+	booked := port.Booked{Order: id, Turn: 1<<48 - 1, Root: "b", Submitter: "alice", ID: "x", Terms: []byte("terms")}
+	require.Equal(t, []port.Booked{booked}, journal.Orders)
 }
 
 func TestALostOrdersPartiesHearOfItsRepair(t *testing.T) {

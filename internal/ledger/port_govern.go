@@ -100,7 +100,7 @@ func (l porting) repair(repair *wire.PortRepair, deals *trees) *wire.Fault {
 			l.placeForGovernance(book, order)
 		}
 	}
-	book.TryNext(l.clock)
+	l.tryNext(book)
 	if repair.Lost != nil {
 		l.acceptLoss(book, port.TallyOf(repair.Lost))
 	}
@@ -122,7 +122,7 @@ func (l porting) placeForGovernance(book *orders.Book, order *wire.PortOrder) {
 		l.listEnding(book, e, port.Verb(order.Verb))
 	} else {
 		e = book.Place(&wire.OpenOrder{Order: proto.CloneOf(order)}, l.clock)
-		l.noteTurn(e)
+		l.noteTurn(book, e)
 	}
 	e.Doubtful, e.Queued = true, false
 }

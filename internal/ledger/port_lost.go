@@ -22,15 +22,21 @@ import (
 // listEnding lists a confirm or a cancel for an open order.
 func (l porting) listEnding(book *orders.Book, e orders.Entry, verb port.Verb) {
 	book.List(e, verb, l.clock)
-	l.noteTurn(e)
+	l.noteTurn(book, e)
 }
 
 // noteTurn keeps a new confirm's place in the listing, which a cut or a split would take from its cursor.
-func (l porting) noteTurn(e orders.Entry) {
-	if e.Verb() == port.Confirm && l.has(rule.ConfirmsHaveTurns) {
-		e.Open.Turn = e.Cursor
+func (l porting) noteTurn(book *orders.Book, e orders.Entry) {
+	if e.Verb() != port.Confirm || !l.has(rule.ConfirmsHaveTurns) {
+		return
+	}
+	e.Open.Turn = e.Cursor
+	if again := len(book.Again) > 0 && port.ID(book.Again[0]) == e.ID(); !again {
+		e.Open.Turn = min(e.Cursor, orders.LostTurn(e.ID()))
 	}
 }
+
+func (l porting) tryNext(book *orders.Book) { book.TryNext(l.clock, l.has(rule.RepairsTryAlone)) }
 
 // journalBytes ends one event of the journal.
 const journalBytes = 32 << 10
@@ -43,6 +49,9 @@ func (l porting) journal(book *orders.Book, booked []orders.Entry) {
 			data = fmt.Appendf(nil, `{"port":"%s","orders":[`, l.fullName(book))
 		}
 		data = fmt.Appendf(data, `{"order":"%s",`, e.ID())
+		if e.Open.Turn == 0 && l.has(rule.ConfirmsHaveTurns) && wasDrawnInLostBlock(book, e.ID()) {
+			e.Open.Turn = orders.LostTurn(e.ID())
+		}
 		if e.Open.Turn > 0 {
 			data = fmt.Appendf(data, `"turn":"%d",`, e.Open.Turn)
 		}
@@ -124,7 +133,7 @@ func (l porting) acceptLoss(book *orders.Book, lost port.Tally) {
 	}
 	first := bookingKey(book, book.Forgo())
 	for _, key := range keysWith(l.store, bookingPrefix+book.Port.Name+"/") {
-		if key >= first {
+		if key >= first && wire.Booking(l.store.Get(key)[0]) != cancelledMark {
 			l.store.Set(key, []byte{byte(wire.Booking_BOOKING_SPLIT)})
 		}
 	}

@@ -20,8 +20,11 @@ import (
 // A client learns an order's id only from a commit, and the order of a commit closes only when it is booked. So the ledger keeps
 // nothing of a closed order, and calls it booked if it has drawn the id. The store has the few exceptions.
 
-// bookingPrefix is followed by a port's name and an id. The value is one byte, a wire.Booking.
+// bookingPrefix is followed by a port's name and an id. The value is one byte, a wire.Booking or cancelledMark.
 const bookingPrefix = "#port/"
+
+// cancelledMark is for a split whose hold the outside system has released. If that hold comes back, it has not been written off.
+const cancelledMark wire.Booking = 255
 
 func bookingKey(book *orders.Book, id port.ID) string {
 	return bookingPrefix + book.Port.Name + "/" + id.String()
@@ -47,13 +50,20 @@ func (l porting) booking(book *orders.Book, id port.ID) wire.Booking {
 
 // lastBooking is how an id was closed, whatever the witnesses have found since.
 func (l porting) lastBooking(book *orders.Book, id port.ID) wire.Booking {
+	switch mark := l.markOf(book, id); {
+	case mark == wire.Booking_BOOKING_BOOKED,
+		mark == wire.Booking_BOOKING_UNSPECIFIED && id.DrawnBy(book.Drawn) && !book.IsForgone(id):
+		return wire.Booking_BOOKING_BOOKED
+	default:
+		return wire.Booking_BOOKING_SPLIT
+	}
+}
+
+func (l porting) markOf(book *orders.Book, id port.ID) wire.Booking {
 	if mark := l.store.Get(bookingKey(book, id)); mark != nil {
 		return wire.Booking(mark[0])
 	}
-	if id.DrawnBy(book.Drawn) && !book.IsForgone(id) {
-		return wire.Booking_BOOKING_BOOKED
-	}
-	return wire.Booking_BOOKING_SPLIT
+	return wire.Booking_BOOKING_UNSPECIFIED
 }
 
 // answerAbout answers a query about a port that has had its turn. A report has one only if the block would not take it.
@@ -75,6 +85,9 @@ func (l porting) answerAbout(who asker, query *wire.PortQuery) *wire.Answer {
 	for _, id := range query.GetBookings().GetIds() {
 		l.meter.spent += replaySteps
 		reply.Bookings = append(reply.Bookings, l.booking(book, port.ID(id)))
+		if oversees && l.markOf(book, port.ID(id)) == cancelledMark {
+			reply.Cancelled = append(reply.Cancelled, id)
+		}
 	}
 	if _, lists := query.Action.(*wire.PortQuery_OpenAfter); lists {
 		l.listOpen(book, query, reply)

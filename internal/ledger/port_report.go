@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/wire"
 )
@@ -92,7 +93,7 @@ func (l witnessing) take(r portReport) {
 				booked = append(booked, e)
 			}
 		}
-		r.book.TryNext(l.clock)
+		porting{l.state}.tryNext(r.book)
 		r.book.EndSilence(l.clock)
 		l.settle()
 	}
@@ -154,7 +155,9 @@ func (l porting) answerEnding(book *orders.Book, e orders.Entry, state port.Stat
 
 func (l porting) closeUnbooked(book *orders.Book, e orders.Entry) {
 	book.Close(e)
-	if e.Doubtful {
+	if e.Doubtful && l.has(rule.CancelsAreMarked) {
+		l.markBooking(book, e.ID(), cancelledMark)
+	} else if e.Doubtful {
 		l.markBooking(book, e.ID(), wire.Booking_BOOKING_SPLIT)
 	}
 }

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"encoding/json"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,40 @@ func TestAConfirmKeepsItsTurnHoweverLateItIsAnswered(t *testing.T) {
 	w.report("bob", answer(split, port.Try, port.Held))
 	again := w.journalOf(answer(split, port.Confirm, port.Confirmed)).Orders[0].Turn
 	require.IsIncreasing(t, []uint64{0, first, second, last, again})
+}
+
+func TestALostOrderIsTriedOnlyOnceTheOthersHaveEnded(t *testing.T) {
+	w := newPortWorld(t)
+	ids := w.book("orphan", "lost")
+	underWay := w.try("under-way")
+	repair := tryingAgain(ids[1])
+	repair.GetPortRepair().Orders = append(repair.GetPortRepair().Orders, &wire.PortOrder{Verb: uint32(port.Cancel), Id: ids[0][:]})
+	require.Empty(t, w.enact("b", repair))
+	isListed := func() bool {
+		return slices.ContainsFunc(w.report("bob"), func(o port.Order) bool { return o.ID == ids[1] })
+	}
+	for _, answer := range []port.Answer{
+		{ID: ids[0], Verb: port.Cancel, State: port.Cancelled},
+		{ID: underWay, Verb: port.Try, State: port.Held},
+		{ID: underWay, Verb: port.Confirm, State: port.Confirmed},
+	} {
+		require.False(t, isListed(), "before %v", answer)
+		w.report("bob", answer)
+		w.settle()
+	}
+	require.True(t, isListed())
+}
+
+func TestWitnessesCanTellACancelledOrphanFromOneThatIsWrittenOff(t *testing.T) {
+	w := newPortWorld(t)
+	ids := w.book("cancelled", "written-off")
+	for _, id := range ids {
+		require.Empty(t, w.enact("b", repairing(&wire.PortRepair{Orders: []*wire.PortOrder{{Verb: uint32(port.Cancel), Id: id[:]}}})))
+	}
+	w.report("bob", port.Answer{ID: ids[0], Verb: port.Cancel, State: port.Cancelled})
+	require.Empty(t, w.enact("b", repairing(&wire.PortRepair{WriteOff: [][]byte{ids[1][:]}})))
+	query := &wire.PortQuery{Port: "s", Action: &wire.PortQuery_Bookings{Bookings: &wire.BookingQuery{Ids: [][]byte{ids[0][:], ids[1][:]}}}}
+	reply := w.askPort(outside.QueryIn(w.ledger("b").View().Format, "b", "bob", w.nowMs, query)).Port
+	require.Equal(t, []wire.Booking{wire.Booking_BOOKING_SPLIT, wire.Booking_BOOKING_SPLIT}, reply.Bookings)
+	require.Equal(t, [][]byte{ids[0][:]}, reply.Cancelled)
 }

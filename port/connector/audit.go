@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -222,9 +223,9 @@ func (w Witness) excuseWrittenOff(ctx context.Context, audit *Audit) error {
 			ids = append(ids, f.Hold.ID)
 		}
 	}
-	bookings, err := w.bookings(ctx, ids)
+	bookings, cancelled, err := w.bookings(ctx, ids)
 	audit.Findings = slices.DeleteFunc(audit.Findings, func(f Finding) bool {
-		excused := f.Kind == Orphan && bookings[f.Hold.ID] == wire.Booking_BOOKING_SPLIT
+		excused := f.Kind == Orphan && bookings[f.Hold.ID] == wire.Booking_BOOKING_SPLIT && !cancelled[f.Hold.ID]
 		if excused {
 			audit.Notes = append(audit.Notes, fmt.Sprintf("%v is still held outside, and the ledger has written it off", f.Hold.ID))
 		}
@@ -233,8 +234,9 @@ func (w Witness) excuseWrittenOff(ctx context.Context, audit *Audit) error {
 	return err
 }
 
-func (w Witness) bookings(ctx context.Context, ids []port.ID) (map[port.ID]wire.Booking, error) {
-	found := make(map[port.ID]wire.Booking, len(ids))
+// bookings also returns which of the split ids had been cancelled outside.
+func (w Witness) bookings(ctx context.Context, ids []port.ID) (map[port.ID]wire.Booking, map[port.ID]bool, error) {
+	found, cancelled := make(map[port.ID]wire.Booking, len(ids)), map[port.ID]bool{}
 	for part := range slices.Chunk(ids, limits.QueryItems) {
 		query := new(wire.BookingQuery)
 		for _, id := range part {
@@ -242,13 +244,14 @@ func (w Witness) bookings(ctx context.Context, ids []port.ID) (map[port.ID]wire.
 		}
 		reply, _, err := w.ask(ctx, &wire.PortQuery{Action: &wire.PortQuery_Bookings{Bookings: query}})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for i, booking := range reply.GetBookings()[:min(len(reply.GetBookings()), len(part))] {
 			found[part[i]] = booking
+			cancelled[part[i]] = slices.ContainsFunc(reply.GetCancelled(), func(id []byte) bool { return bytes.Equal(id, part[i][:]) })
 		}
 	}
-	return found, nil
+	return found, cancelled, nil
 }
 
 func compare(status *wire.PortStatus, open []*wire.OpenOrder, books Books, drawnSince [][]byte) *Audit {

@@ -26,12 +26,13 @@ func (w *world) bookTen() {
 
 func TestAnAuditFindsEachDifference(t *testing.T) {
 	for want, spoil := range map[string]func(*world){
-		"[]":                             func(*world) {},
-		"lacks 1 of the 10 confirms":     func(w *world) { delete(w.states, idOf(3)) },
-		"the ledger has finished":        func(w *world) { w.drawn++; w.states[idOf(11)] = port.Held },
-		"booked, and outside it is held": func(w *world) { w.states[idOf(3)] = port.Held },
-		"knows no such id":               func(w *world) { w.states[idOf(11)] = port.Held },
-		"has booked only 10":             func(w *world) { w.drawn++; w.states[idOf(11)] = port.Confirmed },
+		"[]":                                   func(*world) {},
+		"lacks 1 of the 10 confirms":           func(w *world) { delete(w.states, idOf(3)) },
+		"the ledger has finished":              func(w *world) { w.drawn++; w.states[idOf(11)] = port.Held },
+		"booked, and outside it is held":       func(w *world) { w.states[idOf(3)] = port.Held },
+		"outside, and the ledger has finished": func(w *world) { w.drawn, w.cancelled, w.states[idOf(11)] = 11, idOf(11), port.Held },
+		"knows no such id":                     func(w *world) { w.states[idOf(11)] = port.Held },
+		"has booked only 10":                   func(w *world) { w.drawn++; w.states[idOf(11)] = port.Confirmed },
 		"are not the ones": func(w *world) {
 			w.drawn++
 			w.states[idOf(11)], w.states[idOf(3)] = port.Confirmed, port.Cancelled

@@ -30,7 +30,7 @@ func (w Witness) nameForgotten(ctx context.Context, audit *Audit, inGaps []Hold,
 	for _, hold := range inGaps {
 		ids = append(ids, hold.ID)
 	}
-	bookings, err := w.bookings(ctx, ids)
+	bookings, _, err := w.bookings(ctx, ids)
 	for _, hold := range inGaps {
 		if bookings[hold.ID] != wire.Booking_BOOKING_SPLIT || slices.Contains(open, hold.ID) {
 			continue

@@ -87,7 +87,7 @@ func (w Witness) nameLost(ctx context.Context, audit *Audit) error {
 // FindBooked returns what a port's journal says of those of some ids that are booked. It needs no outside system, and fails
 // if the signer cannot read of one.
 func (w Witness) FindBooked(ctx context.Context, ids []port.ID) (found []port.Booked, _ error) {
-	bookings, err := w.bookings(ctx, ids)
+	bookings, _, err := w.bookings(ctx, ids)
 	maps.DeleteFunc(bookings, func(_ port.ID, b wire.Booking) bool {
 		return b != wire.Booking_BOOKING_BOOKED && b != wire.Booking_BOOKING_DOUBTED
 	})
@@ -195,7 +195,7 @@ func (s *search) among(ctx context.Context, booked []port.Booked) (lost []Findin
 		return nil, err
 	}
 	lacking := slices.DeleteFunc(inquiry.IDs, func(id port.ID) bool { return books.States[id] == port.Confirmed })
-	bookings, err := s.bookings(ctx, lacking)
+	bookings, _, err := s.bookings(ctx, lacking)
 	for _, b := range booked {
 		counted := bookings[b.Order] == wire.Booking_BOOKING_BOOKED || bookings[b.Order] == wire.Booking_BOOKING_DOUBTED
 		if !counted {

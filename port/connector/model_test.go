@@ -44,6 +44,7 @@ type world struct {
 	pages           []int
 	beforeCarry     func(connector.Page) error
 	writtenOff      port.ID
+	cancelled       port.ID
 	cannotEnd       port.ID
 	splits          []*wire.OpenOrder
 	beforeBooksRead func()
@@ -211,6 +212,9 @@ func (w *world) AskPort(_ context.Context, _ client.Signer, _ string, query *wir
 		booking := wire.Booking_BOOKING_BOOKED
 		if port.ID(id) == w.writtenOff || port.ID(id).Series() != idOf(1).Series() {
 			booking = wire.Booking_BOOKING_SPLIT
+		}
+		if port.ID(id) == w.cancelled {
+			booking, reply.Cancelled = wire.Booking_BOOKING_SPLIT, append(reply.Cancelled, id)
 		}
 		reply.Bookings = append(reply.Bookings, booking)
 	}

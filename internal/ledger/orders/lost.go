@@ -69,11 +69,16 @@ func (b *Book) IsTriedAgain(e Entry) bool {
 	return len(b.Again) > 0 && e.Stage() == Trying && port.ID(b.Again[0]) == e.ID()
 }
 
-// TryNext lists the try of the next queued split, once the one before it has ended.
-func (b *Book) TryNext(now *ledgerpb.Clock) {
+// LostTurn is the turn of an order whose confirm may first have been ordered in blocks that a cut has lost. Such orders come after
+// all that the cut has kept, and before all that follow it.
+func LostTurn(id port.ID) uint64 { return uint64(CutsOf(id)+1)<<cutShift - 1 }
+
+// TryNext lists the try of the next queued split, once the one before it has ended. An id has only one try, so that may
+// wait until it is alone: any other order may hold what it needs, or be about to pay that in.
+func (b *Book) TryNext(now *ledgerpb.Clock, alone bool) {
 	for ; len(b.Again) > 0; b.Again = b.Again[1:] {
 		switch e, open := b.entries[port.ID(b.Again[0])]; {
-		case open && e.Stage() != Split:
+		case open && e.Stage() != Split, open && e.Queued && alone && b.counts[Split] < len(b.entries):
 			return
 		case open && e.Queued:
 			e.Queued = false
