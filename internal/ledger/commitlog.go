@@ -20,8 +20,8 @@ import (
 //	#c/PEER/t SEQUENCE SERIAL    what it has taken, and applied
 //
 // A large batch has several records, so the key ends in the record's first serial. From format 8, a record of new commits has
-// their place there instead, since serials are random and a log is numbered in the order in which commits are applied. They are kept for the retention of ids. Only a new
-// record makes old ones go, so none is lost while the peer is down.
+// their place there instead, since serials are random and a log is numbered in the order in which commits are applied.
+// Records are kept for the retention of ids. Only a new record makes old ones go, so none is lost while the peer is down.
 //
 // A root that has lost a commit whose record is gone bars the id by its date. So a participant keeps, for good, the commits whose
 // ids have no date or too late a one, as the root keeps their stubs. Both ends keep news of a split for good, since a root that
@@ -138,7 +138,8 @@ func (c *commitLog) nextPlace(first uint64) string {
 		return serialName(first)
 	}
 	c.placed++
-	return "p" + hex.EncodeToString(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, c.ledger.chain.Height), c.placed))
+	place := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, c.ledger.chain.Height), c.placed)
+	return "p" + hex.EncodeToString(place)
 }
 
 // write stores a record under a serial.

@@ -76,7 +76,8 @@ func TestWitnessesCanTellACancelledOrphanFromOneThatIsWrittenOff(t *testing.T) {
 	}
 	w.report("bob", port.Answer{ID: ids[0], Verb: port.Cancel, State: port.Cancelled})
 	require.Empty(t, w.enact("b", repairing(&wire.PortRepair{WriteOff: [][]byte{ids[1][:]}})))
-	query := &wire.PortQuery{Port: "s", Action: &wire.PortQuery_Bookings{Bookings: &wire.BookingQuery{Ids: [][]byte{ids[0][:], ids[1][:]}}}}
+	both := &wire.BookingQuery{Ids: [][]byte{ids[0][:], ids[1][:]}}
+	query := &wire.PortQuery{Port: "s", Action: &wire.PortQuery_Bookings{Bookings: both}}
 	reply := w.askPort(outside.QueryIn(w.ledger("b").View().Format, "b", "bob", w.nowMs, query)).Port
 	require.Equal(t, []wire.Booking{wire.Booking_BOOKING_SPLIT, wire.Booking_BOOKING_SPLIT}, reply.Bookings)
 	require.Equal(t, [][]byte{ids[0][:]}, reply.Cancelled)

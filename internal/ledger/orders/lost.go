@@ -69,8 +69,8 @@ func (b *Book) IsTriedAgain(e Entry) bool {
 	return len(b.Again) > 0 && e.Stage() == Trying && port.ID(b.Again[0]) == e.ID()
 }
 
-// LostTurn is the turn of an order whose confirm may first have been ordered in blocks that a cut has lost. Such orders come after
-// all that the cut has kept, and before all that follow it.
+// LostTurn is the turn of an order whose confirm may first have been ordered in blocks that a cut has lost. Such orders come
+// after all that the cut has kept, and before all that follow it.
 func LostTurn(id port.ID) uint64 { return uint64(CutsOf(id)+1)<<cutShift - 1 }
 
 // TryNext lists the try of the next queued split, once the one before it has ended. An id has only one try, so that may

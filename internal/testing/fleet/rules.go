@@ -189,7 +189,8 @@ func (r *replica) checkDeposed(seat int) {
 	steppedDown := r.sawStepDown(leader)
 	// A newcomer must not lead before the other ledgers have linked to it, and a wish for a later term counts for its term too.
 	passedOver := !led && r.passesThrough() && r.changedHands(seat, r.heightBefore(newcomerSitsOut))
-	if r.calmAt == 0 && leader.honest() && (led || r.Calm()) && !passedOver && !replaced && !steppedDown && !r.movedForPlace(leader) {
+	if r.calmAt == 0 && leader.honest() && (led || r.Calm()) && !passedOver && !replaced && !steppedDown &&
+		!r.movedForPlace(leader) {
 		r.unlessWelcomingBack(seat, func() { r.Violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name) })
 	}
 }
