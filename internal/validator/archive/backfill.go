@@ -22,12 +22,15 @@ import (
 )
 
 const (
-	// leastRest follows each answer, which leaves both ends free for their real work.
+	// leastRest is the least time from one question to the next of its series, which leaves both ends free for their real work.
 	leastRest = 50 * time.Millisecond
 	// On crowded machines, checking blocks is followed by a rest that is many times as long: once more for each crowdingPerRest,
 	// up to mostRests. History is safe meanwhile with those who have it, and deals cannot wait.
 	crowdingPerRest = 3 * time.Millisecond
 	mostRests       = 40
+	// But no rest makes the copy take more than one part in leastSpeed of the time in which its blocks were made. The cost of a
+	// copy is then in proportion to the load that the machines have carried, and a seat is never in a race that it loses.
+	leastSpeed = 10
 	// Work is timed by the clock, so a stall of the disk or of the process counts as work. longestRest keeps a rest from
 	// multiplying that.
 	longestRest = 5 * time.Second
@@ -65,15 +68,16 @@ type BackfillConfig struct {
 
 // Backfill copies the blocks that a snapshot passed over or that have been damaged, newest first, while the validator works.
 //
-// It asks the other seats, and those who have left if no seat has the next block. It never concludes that a block is gone:
-// a seat that lacks it may be copying too. Liars cannot falsify or thin out a block, since each is checked against its
-// certificate. Nor can they stall the copy, since the next turn is always of the source that has taken the least time.
+// It asks all the other seats at once (prefetch.go), and one after another for whatever that does not bring, and those who have
+// left if no seat has the next block. It never concludes that a block is gone: a seat that lacks it may be copying too.
+// Liars cannot falsify or thin out a block, since each is checked against its certificate. Nor can they stall the copy, since the
+// next turn is always of the source that has taken the least time.
 type Backfill struct {
 	BackfillConfig
 	judge  *judge
 	lender Lender
-	// thawing is held while a peer's question waits for storage.
-	thawing atomic.Bool
+	// thawing counts the peers' questions that wait for storage.
+	thawing atomic.Int32
 	scrub   scrub
 	holding atomic.Pointer[Holding]
 	spent   map[order.NodeKey]time.Duration
@@ -83,10 +87,13 @@ type Backfill struct {
 	givenUp map[order.NodeKey]uint64
 	// asksKeepers is set once the seats have failed it.
 	asksKeepers bool
+	prefetch    prefetch
+	// checkedMs is the time of the last block that was checked, and dueAt is when the copy should have got there at leastSpeed.
+	checkedMs int64
+	dueAt     time.Time
 
 	mu      sync.Mutex
-	awaited question
-	answer  chan *nodepb.Run
+	awaited map[question]chan *nodepb.Run
 }
 
 // Holding says how far back an archive reaches without a gap.
@@ -109,7 +116,9 @@ func NewBackfill(config BackfillConfig) *Backfill {
 	b := &Backfill{
 		BackfillConfig: config, lender: Lender{Archive: config.Archive},
 		spent: map[order.NodeKey]time.Duration{}, lacks: map[order.NodeKey]uint64{}, givenUp: map[order.NodeKey]uint64{},
+		awaited: map[question]chan *nodepb.Run{},
 	}
+	b.prefetch = prefetch{peers: func() []order.NodeKey { return b.Peers() }, ask: b.askPeer, failedAt: map[order.NodeKey]time.Time{}}
 	b.judge = &judge{&b.BackfillConfig}
 	if c := config.Archive.cold; c != nil {
 		c.judge = b.judge
@@ -147,6 +156,7 @@ func (b *Backfill) Run(ctx context.Context) error {
 	defer scrubs.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer b.prefetch.drop()
 	scrubs.Go(func() { b.runScrubs(ctx) })
 	if b.Archive.cold != nil {
 		scrubs.Go(func() { b.Archive.runCooling(ctx) })
@@ -155,6 +165,7 @@ func (b *Backfill) Run(ctx context.Context) error {
 		missing, more := b.survey(pause > firstPatience)
 		yields := b.Replaying != nil && b.Replaying()
 		if !more || yields || !b.mayFill(missing) {
+			b.prefetch.drop()
 			pause = firstPatience
 			sleep(ctx, pause)
 			continue
@@ -162,6 +173,7 @@ func (b *Backfill) Run(ctx context.Context) error {
 		anchors := b.judge.anchors(b.Archive)
 		blocks := b.gather(ctx, anchors, missing)
 		if len(blocks) == 0 {
+			b.prefetch.drop()
 			b.survey(true)
 			if err := b.fillBelow(ctx, missing); err != nil {
 				return err
@@ -212,10 +224,28 @@ func (b *Backfill) fillBelow(ctx context.Context, unfilled gap) error {
 
 // rest waits some times as long as it has worked, and longer on crowded machines.
 func (b *Backfill) rest(ctx context.Context, worked time.Duration, rests float64) {
+	sleep(ctx, b.restAfter(worked, rests))
+}
+
+func (b *Backfill) restAfter(worked time.Duration, rests float64) time.Duration {
 	if b.Crowding != nil {
 		rests += min(float64(b.Crowding())/float64(crowdingPerRest), mostRests)
 	}
-	sleep(ctx, min(time.Duration(rests*float64(worked)), longestRest))
+	return min(time.Duration(rests*float64(worked)), longestRest)
+}
+
+// pace rests after checking some blocks, the oldest of which is given, unless the copy would then be slower than leastSpeed.
+func (b *Backfill) pace(ctx context.Context, worked time.Duration, oldest *nodepb.Archived) {
+	var header wire.Header
+	_ = untrusted.Unmarshal(oldest.GetCertificate().GetHeader(), &header) // It has been checked.
+	rest := b.restAfter(worked, 0)
+	if madeInMs := b.checkedMs - header.GetTimeMs(); madeInMs > 0 {
+		left := time.Until(b.dueAt.Add(time.Duration(madeInMs) * time.Millisecond / leastSpeed))
+		left = min(max(left, -longestRest), longestRest)
+		b.dueAt, rest = time.Now().Add(left), min(rest, left)
+	}
+	b.checkedMs = header.GetTimeMs()
+	sleep(ctx, rest)
 }
 
 func sleep(ctx context.Context, length time.Duration) {
@@ -228,14 +258,32 @@ func sleep(ctx context.Context, length time.Duration) {
 // gather returns a segment's worth of the last blocks of a gap, or as many as can be had.
 func (b *Backfill) gather(ctx context.Context, anchors *anchor.Prover, missing gap) (blocks []*nodepb.Archived) {
 	for size := 0; size < segmentBytes && missing.first < missing.end; {
-		older := b.find(ctx, anchors, missing)
+		older := b.next(ctx, anchors, missing)
 		if len(older) == 0 {
 			break
 		}
-		size += proto.Size(&nodepb.Run{Blocks: older})
+		bytes := (&nodepb.Run{Blocks: older}).SizeVT()
+		b.prefetch.learn(len(older), bytes)
+		size += bytes
 		blocks, missing.end = append(older, blocks...), older[0].GetHeight()
 	}
 	return blocks
+}
+
+// next returns the last blocks of a gap, from what has been fetched ahead if that is genuine.
+func (b *Backfill) next(ctx context.Context, anchors *anchor.Prover, missing gap) []*nodepb.Archived {
+	s := b.prefetch.plan(ctx, missing)
+	if s != nil && s.end == missing.end {
+		blocks := copier{b, anchors, s.replay}.fetch(ctx, s.gap)
+		b.prefetch.advance(len(blocks))
+		if len(blocks) > 0 {
+			return blocks
+		}
+		missing.first = s.first
+	} else if s != nil {
+		missing.first = s.end
+	}
+	return b.find(ctx, anchors, missing)
 }
 
 // find returns the last blocks of a gap, or none once every source has had a turn.
@@ -278,10 +326,17 @@ func (b *Backfill) find(ctx context.Context, anchors *anchor.Prover, missing gap
 }
 
 func (b *Backfill) askPeer(ctx context.Context, peer order.NodeKey, asked *nodepb.Past) *nodepb.Run {
-	answer := make(chan *nodepb.Run, 1)
+	q, answer := question{peer, asked.GetBefore(), asked.GetSkip()}, make(chan *nodepb.Run, 1)
 	b.mu.Lock()
-	b.awaited, b.answer = question{peer, asked.GetBefore(), asked.GetSkip()}, answer
+	b.awaited[q] = answer
 	b.mu.Unlock()
+	defer func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if b.awaited[q] == answer {
+			delete(b.awaited, q)
+		}
+	}()
 	b.Network.Send(peer, encode(asked))
 	select {
 	case <-ctx.Done():
@@ -329,9 +384,10 @@ func (b *Backfill) Receive(from order.NodeKey, message []byte) (read int) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.answer != nil && b.awaited == (question{from, past.GetBefore(), past.GetSkip()}) {
-		b.answer <- past.GetRun()
-		b.answer = nil
+	q := question{from, past.GetBefore(), past.GetSkip()}
+	if answer := b.awaited[q]; answer != nil {
+		answer <- past.GetRun()
+		delete(b.awaited, q)
 	}
 	return 0
 }
@@ -344,14 +400,15 @@ func (b *Backfill) lend(to order.NodeKey, asked *nodepb.Past) (read int) {
 	return read
 }
 
-// lendCold answers later, since the asker's votes come on the same link and must not wait for storage. It takes one question at
-// a time, and whoever gets no answer asks again.
+// lendCold answers later, since the asker's votes come on the same link and must not wait for storage. It takes as many questions at
+// a time as one copy asks, and whoever gets no answer asks again.
 func (b *Backfill) lendCold(to order.NodeKey, asked *nodepb.Past) (read int) {
-	if b.thawing.Swap(true) {
+	if b.thawing.Add(1) > stretchesPerSeat {
+		b.thawing.Add(-1)
 		return 0
 	}
 	go func() {
-		defer b.thawing.Store(false)
+		defer b.thawing.Add(-1)
 		b.lend(to, asked)
 	}()
 	return segmentBytes

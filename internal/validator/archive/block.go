@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -106,7 +104,7 @@ func complete(block *nodepb.Archived, header *wire.Header) bool {
 	}
 	return header.Listed == nil || !slices.ContainsFunc(block.GetLeaves(), func(encoded []byte) bool {
 		var leaf wire.Leaf
-		return proto.Unmarshal(encoded, &leaf) != nil || !listed(&leaf)
+		return leaf.UnmarshalVT(encoded) != nil || !listed(&leaf)
 	})
 }
 

@@ -26,11 +26,11 @@ func (c copier) fetch(ctx context.Context, missing gap) []*nodepb.Archived {
 	}
 	blocks = blocks[len(blocks)-int(min(uint64(len(blocks)), missing.end-missing.first)):]
 	for end := len(blocks); end > 0; end -= checkedTogether {
-		began := time.Now()
-		if c.judge.check(c.anchors, blocks[max(end-checkedTogether, 0):end], missing.end-uint64(len(blocks)-end)) != nil {
+		began, batch := time.Now(), blocks[max(end-checkedTogether, 0):end]
+		if c.judge.check(c.anchors, batch, missing.end-uint64(len(blocks)-end)) != nil {
 			return nil
 		}
-		c.rest(ctx, time.Since(began), 0)
+		c.pace(ctx, time.Since(began), batch[0])
 	}
 	return blocks
 }
