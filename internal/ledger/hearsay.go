@@ -26,7 +26,26 @@ var passable = map[reason.Cause]string{
 	reason.QueueFull: contract.Overloaded, reason.HoldsCapped: contract.Overloaded, reason.StreamFull: contract.Overloaded,
 	reason.DisksFull: contract.Overloaded, reason.SettledBefore: contract.Conflict,
 	reason.FalseCall: contract.Failed, reason.TooManySegments: contract.Failed, reason.Misplaced: contract.Conflict,
-	reason.DelegateUnknown: contract.Conflict,
+	reason.DelegateUnknown: contract.Conflict, reason.Closed: contract.Unavailable, reason.Unvouched: contract.Unavailable,
+}
+
+// waitsForOperators reports whether a cause is one that only ledgers with rule.WaitsPassedOn take at second hand.
+func waitsForOperators(cause reason.Cause) bool { return cause == reason.Closed || cause == reason.Unvouched }
+
+// inTermsOf returns a fault as it can be told to a ledger that would take its cause for a lie.
+func (l *peering) inTermsOf(to *peer, root string, fault *wire.Fault) *wire.Fault {
+	own := fault.Ledger == l.name
+	if !waitsForOperators(reason.Cause(fault.Cause)) || !l.has(rule.WaitsPassedOn) || to.has(rule.WaitsPassedOn) ||
+		own && to.Peer() == root {
+		return fault
+	}
+	asker := l.name
+	if own {
+		asker = to.Peer()
+	}
+	plain := l.fault(contract.Unavailable, reason.NoAnswer, asker, fault.Ledger)
+	plain.Ledger, plain.Method, plain.Path, plain.RetryAfterMs = fault.Ledger, fault.Method, fault.Path, fault.RetryAfterMs
+	return plain
 }
 
 // rootsOwn are the causes for which a root turns a call away.
@@ -38,7 +57,7 @@ var rootsOwn = []reason.Cause{
 func (l *peering) mayBePassedOn(fault *wire.Fault) bool {
 	cause := reason.Cause(fault.Cause)
 	if cause == reason.SettledBefore && !l.has(rule.SettlementsChecked) ||
-		cause == reason.DelegateUnknown && !l.has(rule.Delegates) {
+		cause == reason.DelegateUnknown && !l.has(rule.Delegates) || waitsForOperators(cause) && !l.has(rule.WaitsPassedOn) {
 		return false
 	}
 	return passable[cause] == fault.Code && fault.Reason == "" && len(fault.Details) >= cause.Details()

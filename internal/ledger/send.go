@@ -231,6 +231,7 @@ func (l *trees) sendFailure(to *peer, failure *ledgerpb.Failure) {
 		failure.Fault = l.leftBehind(to)
 		failure.Fault.Method, failure.Fault.Path = fault.Method, fault.Path
 	}
+	failure.Fault = l.inTermsOf(to, failure.Root, failure.Fault)
 	if !l.withholds(to) {
 		l.send(to, &ledgerpb.Batch{Failures: []*ledgerpb.Failure{failure}}, 0)
 	}
