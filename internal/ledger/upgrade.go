@@ -38,8 +38,8 @@ func (v *View) CheckUpgrade(proposal *wire.Proposal, speaks func(nodeKey []byte)
 	if err := checkUpgrade(proposal, v.Format, v.Enacted); err != nil {
 		return err
 	}
-	needed := slices.Clone(v.Validators.Validators)
-	if newcomer := v.Rotation.GetNewcomer(); newcomer != nil {
+	needed := slices.Concat(v.Validators.Validators, v.Observers) // An observer may ship the only backup.
+	if newcomer := v.Rotation.GetNewcomer(); newcomer != nil && !v.IsObserver(newcomer.NodeKey) {
 		needed = append(needed, newcomer)
 	}
 	var stranded []string

@@ -95,3 +95,25 @@ func TestASwitchThatWouldStrandAValidatorIsRefusedWithItsName(t *testing.T) {
 		}
 	}
 }
+
+func TestASwitchWaitsForAnObserverUnlessItIsLeftOut(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.upgrade(7)
+	a, observer := w.ledger("a"), testbed.Validator("standby")
+	w.decree(a, observation(observer))
+	speaks := func(key []byte) uint32 {
+		if slices.Equal(key, observer.NodeKey) {
+			return 7
+		}
+		return limits.Format
+	}
+	proposal := testbed.UpgradeProposal()
+	proposal.Number = a.View().Enacted
+	if err := a.View().CheckUpgrade(proposal, speaks); err == nil || !strings.Contains(err.Error(), "standby, whose binary") {
+		t.Error("with an old observer, it gives", err)
+	}
+	proposal.GetUpgrade().Without = []string{"standby"}
+	if err := a.View().CheckUpgrade(proposal, speaks); err != nil {
+		t.Error(err)
+	}
+}

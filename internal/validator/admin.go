@@ -95,19 +95,29 @@ func (n *node) standing() Health {
 
 // whyNotStarted is the reason of a validator that answers no clients yet.
 func (n *node) whyNotStarted() string {
-	switch r, awaited := n.current.Load(), n.backups.awaited.Load(); {
-	case n.backups.lastWords.Load() != nil:
-		return n.backups.lastWords.Load().String()
+	switch why, r := n.whyHeldBack(), n.current.Load(); {
+	case why != "":
+		return why
 	case r == nil:
 		return "it is opening its data, or fetching a snapshot"
-	case n.backups.ended.Load() || r.shownCut.Load():
-		return endedByShownCut
-	case awaited != nil:
-		return *awaited
 	case r.driver.Seat() < 0 && !r.driver.View().IsObserver(n.self[:]):
 		return "it has no seat, and is not an observer"
 	}
 	return "it has not caught up since it started: it is replaying or fetching blocks, or the ledger is certifying none"
+}
+
+// whyHeldBack returns such a reason if catching up will not end it, and otherwise "".
+func (n *node) whyHeldBack() string {
+	switch r, awaited := n.current.Load(), n.backups.awaited.Load(); {
+	case n.backups.lastWords.Load() != nil:
+		return n.backups.lastWords.Load().String()
+	case r == nil:
+	case n.backups.ended.Load() || r.shownCut.Load():
+		return endedByShownCut
+	case awaited != nil:
+		return *awaited
+	}
+	return ""
 }
 
 func (n *node) serveAdmin(ctx context.Context) error {

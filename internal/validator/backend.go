@@ -7,6 +7,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/internal/validator/store"
@@ -50,6 +51,9 @@ func (n *node) diagnose(reply *wire.HealthResponse) {
 	reply.Vitals = h.Vitals
 	reply.Warnings, reply.Unreachable, reply.Unlinked = h.Warnings, h.Unreachable, h.Unlinked
 	reply.Links = h.Links
+	if why := n.whyHeldBack(); why != "" && !reply.Answers() { // Clients take a validator that fills in Stalled to be answering.
+		reply.Warnings = append([]string{reason.HeldBack + why}, reply.Warnings...)
+	}
 	if r := n.current.Load(); r != nil {
 		reply.Unmet, reply.NoBackup = n.unmet(r.driver.View()), n.backups.none.Load()
 		reply.UnprovedBackups = n.unprovedBackups()

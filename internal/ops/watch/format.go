@@ -30,11 +30,22 @@ func (h *Health) addFormat(set *wire.ValidatorSet, replies []reply[*wire.HealthR
 			h.NotUpgraded = append(h.NotUpgraded, reply.from.Name)
 		}
 	}
+	noSeatIsReady := len(h.NotUpgraded) == len(replies)
+	for _, o := range h.Observers {
+		switch {
+		case o.newestFormat >= limits.Format:
+		case h.Format < limits.Format:
+			h.NotUpgraded = append(h.NotUpgraded, o.Name)
+		case o.Answers:
+			h.Warnings = append(h.Warnings, fmt.Sprintf("observer %s needs a newer binary: it takes no blocks of format %d, "+
+				"and ships none to a backup", o.Name, h.Format))
+		}
+	}
 	names := strings.Join(h.NotUpgraded, ", ")
 	switch {
 	case h.Format >= limits.Format && names != "":
 		h.problem("the ledger is in format %d, and needs a newer binary on %s", h.Format, names)
-	case h.Format >= limits.Format, len(h.NotUpgraded) == len(replies) && !losesCommits(h.Format):
+	case h.Format >= limits.Format, noSeatIsReady && !losesCommits(h.Format):
 	case !rule.FitToRun.In(h.Format) && names != "":
 		h.problem("the ledger takes no calls in format %d, and its switch to format %d waits for %s", h.Format, limits.Format, names)
 	case !rule.FitToRun.In(h.Format):

@@ -40,3 +40,15 @@ func TestALedgerThatCanLoseCommitsIsToldToSwitch(t *testing.T) {
 	}
 	require.Contains(t, report[1].Problems[0], "the commits of sender, which has a port: switch it with `propose format`")
 }
+
+func TestAnObserverOfAnEarlierReleaseIsNamed(t *testing.T) {
+	const now = limits.Format
+	for format, want := range map[uint32]string{now - 1: "waits for standby", now: "observer standby needs a newer binary"} {
+		h, v := Health{Ledger: "cash"}, &wire.Validator{Name: "v"}
+		h.judgeObserver(&wire.Validator{Name: "standby"}, &wire.HealthResponse{Ledger: "cash", Ready: true, NewestFormat: now - 1})
+		h.addFormat(&wire.ValidatorSet{Validators: []*wire.Validator{v}}, []reply[*wire.HealthResponse]{{
+			from: &client.Validator{Validator: v}, value: &wire.HealthResponse{Ready: true, Format: format, NewestFormat: now},
+		}})
+		require.Contains(t, strings.Join(h.Warnings, " "), want)
+	}
+}

@@ -179,6 +179,7 @@ func (h *Health) addValidators(ctx context.Context, c *client.Client) {
 	}
 	h.judge(set, replies)
 	h.addObservers(ctx, c, replies)
+	h.addFormat(set, replies)
 }
 
 func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthResponse]) {
@@ -190,7 +191,7 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 		case reply.err != nil:
 			h.problem("%s (seat %d, %s) does not answer", reply.from.Name, seat, reply.from.ApiAddress)
 		case !reply.value.Answers():
-			h.problem("%s (seat %d) is catching up, at block %d by its own word", reply.from.Name, seat, reply.value.Height)
+			h.problem("%s (seat %d) %s, at block %d by its own word", reply.from.Name, seat, notStarted(reply.value), reply.value.Height)
 		case !reply.value.Ready:
 			answering = append(answering, reply.value)
 		default:
@@ -204,7 +205,6 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 	h.addHistory(replies)
 	h.addLostHistory(replies)
 	h.addVersions(replies)
-	h.addFormat(set, replies)
 	h.addUnreachable(replies)
 	h.addBrokenLinks(replies)
 	h.addSlowness(replies)
@@ -264,6 +264,14 @@ func (h *Health) checkQuorum() {
 	}
 	problem := fmt.Sprintf("no quorum: %d of %d validators are %s, and it takes %d", count, len(h.Up), state, quorum)
 	h.Problems = slices.Insert(h.Problems, 0, problem)
+}
+
+// notStarted says what a validator that answers no requests is doing. If it waits for something, a warning of its own says what.
+func notStarted(said *wire.HealthResponse) string {
+	if slices.ContainsFunc(said.GetWarnings(), func(warning string) bool { return strings.HasPrefix(warning, reason.HeldBack) }) {
+		return "cannot start, for the reason in its warning"
+	}
+	return "is catching up"
 }
 
 // addStalled names together the validators that are not ready at the same block and for the same reason.

@@ -22,6 +22,8 @@ type Observer struct {
 	// HistoryFrom is the height from which it has all history.
 	HistoryFrom uint64 `json:"history_from"`
 	Version     string `json:"version"`
+
+	newestFormat uint32
 }
 
 // addObservers only ever warns, since the ledger needs none of them.
@@ -50,7 +52,7 @@ func (h *Health) judgeObserver(listed *wire.Validator, said *wire.HealthResponse
 	}
 	o := Observer{
 		Name: listed.Name, Answers: said != nil, Height: said.GetHeight(), HistoryFrom: said.GetHistoryFrom(),
-		Version: fmt.Sprintf("%.80s", said.GetVersion()),
+		Version: fmt.Sprintf("%.80s", said.GetVersion()), newestFormat: said.GetNewestFormat(),
 	}
 	if o.Height < h.Height {
 		o.BehindBlocks = h.Height - o.Height
@@ -64,7 +66,7 @@ func (h *Health) judgeObserver(listed *wire.Validator, said *wire.HealthResponse
 	case said.Ledger != h.Ledger:
 		warn("(%s) serves another ledger, %.80q", listed.ApiAddress, said.Ledger)
 	case !said.Answers():
-		warn("is catching up, at block %d", o.Height)
+		warn("%s, at block %d", notStarted(said), o.Height)
 	case !said.Ready:
 		warn("is not ready, at block %d: %.400q", o.Height, said.Stalled)
 	case o.BehindBlocks > lagBlocks:

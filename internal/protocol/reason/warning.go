@@ -42,6 +42,9 @@ const LateTimers = "timers are late: "
 // UnreadMessages begins the warning of a ledger that has left out messages of a peer's. That costs only their own trees.
 const UnreadMessages = "messages are unsound: "
 
+// HeldBack begins the warning of a validator that answers no requests yet, and that waits for more than catching up.
+const HeldBack = "this validator has not started: "
+
 // IsProblem reports whether a warning is of none of those kinds.
 func IsProblem(warning string) bool {
 	return warning != DiskFilling && !strings.HasPrefix(warning, LateTimers) && !strings.HasPrefix(warning, UnreadMessages)
