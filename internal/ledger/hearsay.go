@@ -30,7 +30,9 @@ var passable = map[reason.Cause]string{
 }
 
 // waitsForOperators reports whether a cause is one that only ledgers with rule.WaitsPassedOn take at second hand.
-func waitsForOperators(cause reason.Cause) bool { return cause == reason.Closed || cause == reason.Unvouched }
+func waitsForOperators(cause reason.Cause) bool {
+	return cause == reason.Closed || cause == reason.Unvouched
+}
 
 // inTermsOf returns a fault as it can be told to a ledger that would take its cause for a lie.
 func (l *peering) inTermsOf(to *peer, root string, fault *wire.Fault) *wire.Fault {

@@ -118,7 +118,7 @@ func NewBackfill(config BackfillConfig) *Backfill {
 		spent: map[order.NodeKey]time.Duration{}, lacks: map[order.NodeKey]uint64{}, givenUp: map[order.NodeKey]uint64{},
 		awaited: map[question]chan *nodepb.Run{},
 	}
-	b.prefetch = prefetch{peers: func() []order.NodeKey { return b.Peers() }, ask: b.askPeer, failedAt: map[order.NodeKey]time.Time{}}
+	b.prefetch = prefetch{ask: b.askPeer, failedAt: map[order.NodeKey]time.Time{}}
 	b.judge = &judge{&b.BackfillConfig}
 	if c := config.Archive.cold; c != nil {
 		c.judge = b.judge
@@ -272,7 +272,7 @@ func (b *Backfill) gather(ctx context.Context, anchors *anchor.Prover, missing g
 
 // next returns the last blocks of a gap, from what has been fetched ahead if that is genuine.
 func (b *Backfill) next(ctx context.Context, anchors *anchor.Prover, missing gap) []*nodepb.Archived {
-	s := b.prefetch.plan(ctx, missing)
+	s := b.prefetch.plan(ctx, missing, b.Peers())
 	if s != nil && s.end == missing.end {
 		blocks := copier{b, anchors, s.replay}.fetch(ctx, s.gap)
 		b.prefetch.advance(len(blocks))
@@ -400,8 +400,8 @@ func (b *Backfill) lend(to order.NodeKey, asked *nodepb.Past) (read int) {
 	return read
 }
 
-// lendCold answers later, since the asker's votes come on the same link and must not wait for storage. It takes as many questions at
-// a time as one copy asks, and whoever gets no answer asks again.
+// lendCold answers later, since the asker's votes come on the same link and must not wait for storage. It takes as many
+// questions at a time as one copy asks, and whoever gets no answer asks again.
 func (b *Backfill) lendCold(to order.NodeKey, asked *nodepb.Past) (read int) {
 	if b.thawing.Add(1) > stretchesPerSeat {
 		b.thawing.Add(-1)

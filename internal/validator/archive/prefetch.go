@@ -10,8 +10,8 @@ import (
 )
 
 // Blocks must be checked newest first, since those of a past epoch are anchored by later ones. They need not be fetched in that
-// order. So the end of a gap is cut into stretches, each of which is asked of one seat, and all at once. The answers wait unchecked
-// until the copy gets to them, and are then treated exactly as if they had just come.
+// order. So the end of a gap is cut into stretches, each of which is asked of one seat, and all at once. The answers wait
+// unchecked until the copy gets to them, and are then treated exactly as if they had just come.
 //
 // A seat whose stretch is late, empty or false is left out for a while. That bounds what a liar can cost. On links that are too
 // slow for so many answers at once, every seat is soon left out, and the copy goes on with one question at a time.
@@ -26,8 +26,7 @@ const (
 
 // prefetch is used only by the goroutine that copies.
 type prefetch struct {
-	peers func() []order.NodeKey
-	ask   func(context.Context, order.NodeKey, *nodepb.Past) *nodepb.Run
+	ask func(context.Context, order.NodeKey, *nodepb.Past) *nodepb.Run
 	// stretches are newest first, and do not overlap.
 	stretches []*stretch
 	failedAt  map[order.NodeKey]time.Time
@@ -52,11 +51,11 @@ func (p *prefetch) learn(blocks, bytes int) {
 }
 
 // plan covers the end of a gap with stretches, as far as there are seats to ask, and returns the newest or nil.
-func (p *prefetch) plan(ctx context.Context, missing gap) *stretch {
+func (p *prefetch) plan(ctx context.Context, missing gap, peers []order.NodeKey) *stretch {
 	if n := len(p.stretches); n > 0 && (p.stretches[0].end > missing.end || p.stretches[n-1].first < missing.first) {
 		p.drop()
 	}
-	end, peers := missing.end, p.peers()
+	end := missing.end
 	for n := 0; n < mostStretches && end > missing.first && p.blocks > 0; n++ {
 		first := missing.first
 		if n < len(p.stretches) {
