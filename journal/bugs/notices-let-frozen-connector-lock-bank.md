@@ -6,6 +6,7 @@
 
 **Fix.** A page sets `client_min_messages` to `error` while the bank's code runs. It fires deferred triggers itself, and allows warnings only for the commit.
 
-**Cost.** None was seen. PostgreSQL sends `RAISE INFO` whatever that setting is.
+**Cost.** None was seen. PostgreSQL sends `RAISE INFO` whatever that setting is, so [transactions are sized](slow-database-undoes-its-pages.md) to raise few. One that raises
+hundreds all the same still waits, which `tools/faults/one-order-of-many-messages-locks-bank.sh` shows.
 
 **Test.** `TestOutsideTroublesInTheBanksCode/notices`, and `tools/faults/notices-let-frozen-connector-lock-bank.sh`.

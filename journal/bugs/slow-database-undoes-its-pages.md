@@ -8,6 +8,8 @@
 simpler, but a slow standby or a second connector would then shrink every transaction to one order. The size also keeps a transaction to about 64 messages of `RAISE INFO`, which
 no setting turns off, and a few hundred of which make the server wait for a frozen connector.
 
-**Cost.** A connector begins with 16 orders, and needs six transactions to reach 1,000.
+**Cost.** A connector begins with 16 orders, and needs six transactions to reach 1,000. On three cores of a shared machine, in alternate runs of 10 s, a sound database booked
+3,695, 3,258 and 2,850 deals a second with 356aa418, and 2,953, 3,338 and 3,910 with this, so any cost is within the noise. At 25 ms for each order, which allows 20 deals a second, two
+connectors booked 10 with 356aa418 and 19 with this, in one run of 60 s each.
 
 **Test.** `TestOutsideTroublesInTheBanksCode/slow` and `/info`.

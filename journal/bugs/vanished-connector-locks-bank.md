@@ -15,4 +15,4 @@ That package also stops the connector from naming statements, which PgBouncer be
 **Cost.** A page takes two round trips, where it took three with a search path and one without.
 
 **Test.** `TestOutsideAFrozenConnectorLeavesNothingLocked` and `TestOutsideAConnectorLeavesNothingInItsSession`. In `tools/faults`,
-`vanished-connector-locks-bank.sh`, where the spare now books a sale after 1 s, and `pooled-port-names-statements.sh`.
+`vanished-connector-locks-bank.sh`, where the spare now books a sale after 1 s in each of three runs, and `pooled-port-names-statements.sh`.
