@@ -203,9 +203,7 @@ func (app App) statusCommand() *cobra.Command {
 		if failure != nil && failure.Code == client.CodeNoRecord && s.Trust().LatestCut(ledger) > 0 {
 			fmt.Fprintf(s.notes, "Ledger %s has had a cut. %s.\n", ledger, unlistedRisk)
 		}
-		shown := view.OfOutcome(args[1], outcome, outcome.Err())
-		split := shown.CheckBooking(ctx, s.Client, asker)
-		return errors.Join(outcome.Err(), split, report.write(s, shown, outcome))
+		return errors.Join(outcome.Err(), report.write(s, view.OfOutcome(args[1], outcome, outcome.Err()), outcome))
 	})
 	return command
 }

@@ -88,6 +88,24 @@ func testPairedDelegates(u user) {
 	u.run("verify %s.receipt", file).says("alice/maker", "alice/boss")
 	u.run("trace approved --as alice").says("alice/maker", "alice/boss")
 	awaitPage(u.T, startExplorer(u, "alice").url+"find?patient&id=approved", `"actors":["alice/boss","alice/maker"]`)
+
+	signed := func(id, maker string, second ...string) string {
+		file, _ := prepare(id)
+		u.run("sign %s --as alice/%s", file, maker)
+		for _, name := range second {
+			u.run("sign %s --as alice/%s --second", file, name)
+		}
+		return file
+	}
+	u.run("submit %s --as alice", signed("back-office", "maker", "checker")).says("committed", "alice/maker")
+	u.run("submit %s --as alice/boss", signed("third", "maker")).says("committed", "alice/maker", "alice/boss")
+	file = signed("sent", "maker")
+	u.run("send %s --as alice/checker", file).omits("Yet to sign")
+	u.run("delegate add leaver --as alice --method east/wallet.* --paired --expires 1h")
+	file, sent := signed("left", "leaver", "checker"), signed("left-sent", "leaver")
+	u.run("delegate revoke leaver --as alice")
+	u.run("submit %s --as alice/boss", file).says("committed", "alice/checker", "alice/boss").omits("leaver")
+	u.run("send %s --as alice/checker", sent).lineWith("Yet to sign").says("alice")
 }
 
 func testARevocationEndsAStream(own, books caller) {

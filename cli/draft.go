@@ -58,7 +58,7 @@ func (app App) prepareCommand() *cobra.Command {
 		}
 		if call.ContractVersion == 0 {
 			fmt.Fprintln(s.notes, "The ledger has not said which version of the contract is active. If it has ever been upgraded, "+
-				"this draft will be rejected: prepare it again with --contract-version.")
+				"this draft will be refused: prepare it again with --contract-version.")
 		}
 		call.Expires = time.Now().Add(lifetime)
 		for _, name := range signers {

@@ -35,10 +35,10 @@ func TestDraftsAndIDs(t *testing.T) {
 	u.run("propose contract east wallet --version 2 --out %s", upgrade)
 	u.run("devnet approve %s", upgrade)
 	u.run("enact %s", upgrade)
-	u.try("submit %s --as alice", numbered).exits(3).says("signed for version 1")
-	u.try("submit %s --as alice", dated).exits(3).says("after the call was prepared")
+	u.try("submit %s --as alice --patience 0", numbered).exits(4).says("signed for version 1")
+	u.try("submit %s --as alice --patience 0", dated).exits(4).says("after the call was prepared")
 	keyless.run("prepare %s --signers alice --out %s", payWest, later)
-	u.try("submit %s --as alice", later).exits(3).says("must name its version")
+	u.try("submit %s --as alice --patience 0", later).exits(4).says("must name its version")
 	keyless.run("prepare %s --signers alice --contract-version 2 --out %s", payWest, later+"2")
 	u.run("submit %s --as alice", later+"2").says(`{"fee":2}`, "version 2")
 }

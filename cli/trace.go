@@ -46,9 +46,7 @@ func (s *session) trace(ctx context.Context, asker client.Signer, submitters []s
 	draw := func(found watch.Findings) {
 		for _, outcome := range found.Calls {
 			if !drawn[outcome] && err == nil {
-				shown := view.OfOutcome(outcome.Id, outcome, outcome.Err())
-				_ = shown.CheckBooking(ctx, s.Client, asker) // A split is drawn, as any other outcome is.
-				err = s.showTrace(shown, asJSON, len(drawn) == 0)
+				err = s.showTrace(view.OfOutcome(outcome.Id, outcome, outcome.Err()), asJSON, len(drawn) == 0)
 				drawn[outcome] = true
 			}
 		}

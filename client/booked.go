@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,8 +24,11 @@ type Order struct {
 	ID   port.ID `json:"id"`
 }
 
-// Orders returns those that a commit has placed through ports. An outcome that is Brief does not say.
+// Orders returns those that a commit has placed through ports. One that is Brief says only after Client.Fate.
 func (o *Outcome) Orders() (orders []Order) {
+	if o.fate != nil {
+		return o.fate.orders
+	}
 	for _, mark := range o.marks() {
 		slash := strings.LastIndexByte(mark.Key, '/')
 		if id, err := port.ParseID(mark.Key[slash+1:]); mark.Mode == request.OutsideHold && slash > 0 && err == nil {
@@ -53,9 +55,15 @@ func (p *Pending) Booked(ctx context.Context) (*Outcome, error) {
 // used no port is booked at once. The error is ErrSplit if a system has not done its part, and governance must look into that.
 // After any other error the commit stands, and only the wait was cut short.
 func (c *Client) Booked(ctx context.Context, signer Signer, outcome *Outcome) error {
-	orders, err := c.ordersOf(ctx, signer, outcome)
-	if err != nil || len(orders) == 0 {
-		return err
+	if failure := outcome.rootsFailure(); failure != nil {
+		return failure
+	}
+	orders, failure := c.ordersOf(ctx, signer, outcome)
+	if failure != nil {
+		return failure
+	}
+	if len(orders) == 0 {
+		return nil
 	}
 	if err := signer.check(); err != nil {
 		return unknown(CodeSigner, "", err)
@@ -68,8 +76,7 @@ func (c *Client) Booked(ctx context.Context, signer Signer, outcome *Outcome) er
 	defer cancel()
 	var waits []*awaitedOrder
 	for _, order := range orders {
-		ledger, _, _ := strings.Cut(order.Port, "/")
-		waits = append(waits, &awaitedOrder{order, ctx, time.Now(), newFuture[struct{}](c, ledger)})
+		waits = append(waits, &awaitedOrder{order, ctx, time.Now(), newFuture[struct{}](c, order.ledger())})
 		c.bookings.await(c, pollKey{order.Port, signer.Name, string(public)}, signer, waits[len(waits)-1])
 	}
 	for _, w := range waits {
@@ -82,52 +89,30 @@ func (c *Client) Booked(ctx context.Context, signer Signer, outcome *Outcome) er
 
 // IsBooked is Booked without the wait.
 func (c *Client) IsBooked(ctx context.Context, signer Signer, outcome *Outcome) (bool, error) {
-	orders, err := c.ordersOf(ctx, signer, outcome)
-	booked := err == nil
-	for _, order := range orders {
-		found, failure := c.askBookings(ctx, signer, order.Port, [][]byte{order.ID[:]})
-		if failure == nil && found[0] == wire.Booking_BOOKING_SPLIT {
-			return false, order.split()
-		}
-		if failure == nil && found[0] == wire.Booking_BOOKING_DOUBTED {
-			failure = order.doubted()
-		}
-		booked, err = booked && failure == nil && found[0] == wire.Booking_BOOKING_BOOKED, cmp.Or(err, failure)
+	if failure := outcome.rootsFailure(); failure != nil {
+		return false, failure
 	}
-	return booked, err
+	f := c.askPorts(ctx, signer, outcome)
+	if f.failure != nil {
+		return false, f.failure
+	}
+	return f.booked, nil
+}
+
+func (o Order) ledger() string {
+	ledger, _, _ := strings.Cut(o.Port, "/")
+	return ledger
 }
 
 func (o Order) doubted() *Error {
-	ledger, _, _ := strings.Cut(o.Port, "/")
-	return unknown(contract.Unavailable, ledger, fmt.Errorf(
+	return unknown(contract.Unavailable, o.ledger(), fmt.Errorf(
 		"the outside system behind port %s has lost payments, and its order %s may be one of them; `port audit` says", o.Port, o.ID))
 }
 
 func (o Order) split() *Error {
-	ledger, _, _ := strings.Cut(o.Port, "/")
 	cause := fmt.Errorf("the call committed, but the outside system behind port %s is not known to have booked its order %s, "+
 		"and will not without a repair", o.Port, o.ID)
-	return newError(ErrSplit, CodeSplit, ledger, cause)
-}
-
-// ordersOf looks in the root's history for the whole of a brief outcome.
-func (c *Client) ordersOf(ctx context.Context, signer Signer, outcome *Outcome) ([]Order, error) {
-	if err := outcome.Err(); err != nil || !outcome.Brief {
-		return outcome.Orders(), err
-	}
-	header := outcome.Statement.Header()
-	cause := fmt.Errorf("the call has committed, but block %d, which names its orders, could not be read", outcome.Height)
-	for entry, err := range c.History(ctx, signer, header.Ledger, Range{From: Cursor{Height: outcome.Height, Cuts: header.Cuts}}) {
-		if err != nil || entry.Header().Height > outcome.Height {
-			cause = errors.Join(cause, err)
-			break
-		}
-		whole := entry.GetOutcome()
-		if whole.GetId() == outcome.Id && whole.Signers[0] == outcome.Signers[0] && whole.Status == outcome.Status && !whole.Brief {
-			return (&Outcome{Outcome: whole}).Orders(), nil
-		}
-	}
-	return nil, unknown(CodeNoDetail, header.Ledger, cause)
+	return newError(ErrSplit, CodeSplit, o.ledger(), cause)
 }
 
 // askBookings fails only as ErrUnknown, since a question that is turned down says nothing of a call.

@@ -117,6 +117,10 @@ func (c *Client) launch(call Call, callbacks Callbacks) *waiter {
 	if slices.Contains(f.keys, nil) && !f.draft.call.DryRun {
 		w.Callbacks = c.orStatus(callbacks, f.draft, call.Signers)
 	}
+	if call.Draft != nil {
+		call.Draft = call.Draft.clone()
+		c.orWithoutMakers(w, call)
+	}
 	f.waiters = []*waiter{w}
 	if err := c.post(f.draft.ledger(), func(r *route, now time.Time) { c.begin(r, now, f, call.Signers) }); err != nil {
 		if errors.Is(err, ErrRejected) {

@@ -39,7 +39,7 @@ type Draft struct {
 // The draft names the root's latest cut that the Trust has accepted, and does not start after any later one.
 //
 // The draft binds the version of the root's contract: the one that the call names, or else the contract's first.
-// If that has been replaced when the draft is submitted, it is rejected. [Client.ContractVersion] asks which is active.
+// If that has been replaced when the draft is submitted, it is refused. [Client.ContractVersion] asks which is active.
 func (c *Client) Prepare(call Call) (*Draft, error) {
 	return prepare(c.Trust().Consortium(), c.cutOf(call), call)
 }
@@ -173,14 +173,16 @@ func (d *Draft) sign(signer Signer, second bool) error {
 	return nil
 }
 
-// beside returns a fresh signature with what it keeps of the party's earlier one, which is only ever the other key of a pair.
+// beside returns a fresh signature with what it keeps of the party's earlier ones. Unless it pairs, that is only ever the other
+// key of a pair that it is in.
 func beside(fresh, earlier *wire.Signature, pairs bool) *wire.Signature {
 	second := earlier.GetSecond()
-	switch {
-	case bytes.Equal(earlier.GetPublicKey(), fresh.PublicKey):
-	case pairs || second != nil && (second.SizeVT() == 0 || bytes.Equal(second.PublicKey, fresh.PublicKey)):
-		second = earlier.AsSecond()
-	default:
+	isFirst := bytes.Equal(earlier.GetPublicKey(), fresh.PublicKey)
+	inPair := isFirst || second != nil && (second.SizeVT() == 0 || bytes.Equal(second.PublicKey, fresh.PublicKey))
+	switch others := colleagues(earlier, fresh.PublicKey); {
+	case len(others) > 0 && (pairs || inPair):
+		second = others[0].AsSecond()
+	case !isFirst:
 		second = nil
 	}
 	if second == nil {

@@ -63,7 +63,7 @@ type flight struct {
 	draft *Draft
 	keys  []crypto.Signer // by signer; nil for one that signed the draft elsewhere
 	paths [][]byte        // by signer, from the draft's digests to the batches that its signatures cover
-	// given has the signatures that a draft came with, of which each attempt keeps the other key of a pair.
+	// given has the signatures that a draft came with, of which each attempt keeps each party's maker.
 	given   []*wire.Signature
 	intent  identity.Digest
 	waiters []*waiter

@@ -45,15 +45,19 @@ func (s *SharedDraft) Ended() bool { return request.Over(s.Outcome.Outcome) }
 // signatures. Nothing runs until someone submits it. Sending it again is safe.
 // If it fails with CodeIDReused, Recall says what became of the call that has the id.
 func (c *Client) Send(ctx context.Context, signer Signer, draft *Draft) (*SharedDraft, error) {
-	signed := draft.clone()
+	signed, less := draft.clone(), draft.withoutMakers(signer)
 	err := c.checkMaySign(draft)
 	if err == nil {
-		err = signed.sign(signer, false)
+		err = signed.sign(signer, less != nil)
 	}
 	if err != nil {
 		return nil, newError(ErrInvalid, contract.Invalid, "", err)
 	}
-	return c.share(ctx, signer, signed)
+	shared, err := c.share(ctx, signer, signed)
+	if less != nil && mayBlameMaker(err) {
+		return c.Send(ctx, signer, less)
+	}
+	return shared, err
 }
 
 // Rehearsal returns a draft's call as a dry run, ready to submit as Call.Draft. A dry run needs every signer's consent, so this
@@ -106,7 +110,11 @@ func (c *Client) share(ctx context.Context, signer Signer, draft *Draft) (*Share
 // if the withdrawal came too late. Only for a UUIDv7 that the ledger may have forgotten can it be neither.
 // The error is about asking. After an error the draft may still commit, so ask again.
 func (c *Client) Withdraw(ctx context.Context, signer Signer, draft *Draft) (*Outcome, error) {
-	return c.standing(ctx, signer, draft, &wire.InboxQuery{Action: &wire.InboxQuery_Withdraw{Withdraw: draft.encoded}})
+	stands, err := c.standing(ctx, signer, draft, &wire.InboxQuery{Action: &wire.InboxQuery_Withdraw{Withdraw: draft.encoded}})
+	if err != nil {
+		return nil, err
+	}
+	return c.Fate(ctx, signer, stands), nil
 }
 
 // standing returns the outcome that stands for a draft after a withdrawal or a look-up.
@@ -125,7 +133,11 @@ func (c *Client) change(ctx context.Context, signer Signer, draft *Draft, action
 	if err := request.CheckInbox(query); err != nil {
 		return receipt.Statement{}, newError(ErrInvalid, contract.Invalid, "", err)
 	}
-	answer, err := c.query(ctx, query.Ledger, signer, query)
+	ask := c.query
+	if action.GetSend() != nil {
+		ask = c.askWhole
+	}
+	answer, err := ask(ctx, query.Ledger, signer, query)
 	return answer, asChange(err)
 }
 
@@ -148,7 +160,7 @@ func asChange(err error) error {
 func (c *Client) Inbox(ctx context.Context, signer Signer, ledger string, ended bool) (drafts []*SharedDraft, _ error) {
 	for cursor := ""; ; {
 		list := &wire.InboxQuery_List{List: &wire.InboxListing{Cursor: cursor, Ended: ended}}
-		answer, err := c.query(ctx, ledger, signer, &wire.Query{Inbox: &wire.InboxQuery{Action: list}})
+		answer, err := c.askWhole(ctx, ledger, signer, &wire.Query{Inbox: &wire.InboxQuery{Action: list}})
 		if err != nil {
 			return nil, err
 		}

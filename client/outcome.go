@@ -27,6 +27,7 @@ type Outcome struct {
 	SentAt time.Time
 
 	openingKey []byte
+	fate       *fate
 }
 
 // Spans returns the segments of the call's tree, as its root heard of them. The holds that a dry run would take on other
@@ -69,6 +70,16 @@ func (o *Outcome) Unheard() []string {
 }
 
 func (o *Outcome) failure() *Error {
+	if o.fate == nil || o.fate.failure == nil {
+		return o.rootsFailure()
+	}
+	failure := *o.fate.failure
+	failure.Attempts = int(o.Attempt)
+	return &failure
+}
+
+// rootsFailure leaves out what ports have said.
+func (o *Outcome) rootsFailure() *Error {
 	var failure *Error
 	ledger := o.Statement.Header().Ledger
 	switch o.Status {

@@ -21,14 +21,14 @@ func (c *Client) AskPort(ctx context.Context, signer Signer, ledger string, quer
 	if _, stated := c.fitting.Load(ledger); query.GetBookings() != nil && !stated {
 		return c.query(ctx, ledger, signer, &wire.Query{Port: query})
 	}
-	return c.askWhole(ctx, signer, ledger, query)
+	return c.askWhole(ctx, ledger, signer, &wire.Query{Port: query})
 }
 
 // askWhole states this release's format, but only to a ledger that has shown that it can read that. So the first query to
-// such a ledger is made twice, which does no harm even to a report.
-func (c *Client) askWhole(ctx context.Context, signer Signer, ledger string, about *wire.PortQuery) (receipt.Statement, error) {
+// such a ledger is made twice, which does no harm even to a report or a send.
+func (c *Client) askWhole(ctx context.Context, ledger string, signer Signer, about *wire.Query) (receipt.Statement, error) {
 	for {
-		query := &wire.Query{Port: about}
+		query := &wire.Query{Port: about.Port, Inbox: about.Inbox}
 		_, stated := c.fitting.Load(ledger)
 		if stated {
 			query.Format = limits.Format

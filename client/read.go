@@ -94,16 +94,17 @@ func (c *Client) read(signer Signer, key string, wait patience, done func(receip
 // Status returns what a root ledger has certified about a submitter's call, for one of its signers or an auditor.
 // The error is about asking, and says nothing of the call. The outcome's Err is about the call, which may be running or unknown.
 // For a commit, it waits up to three seconds to hear that it is applied. If Applied is still false, that has not been confirmed.
+// It also asks the commit's ports, as Fate does.
 func (c *Client) Status(ctx context.Context, signer Signer, ledger, submitter, id string) (*Outcome, error) {
 	outcomes, err := c.Statuses(ctx, signer, ledger, submitter, id)
 	if err != nil {
 		return nil, err
 	}
-	return outcomes[0], nil
+	return c.Fate(ctx, signer, outcomes[0]), nil
 }
 
-// Statuses is Status for up to 1,000 ids in one query, or in several if their outcomes are too large for one answer. Those of
-// one answer share a statement, so a receipt of any of them shows them all.
+// Statuses asks only the root, about up to 1,000 ids in one query, or in several if their outcomes are too large for one answer.
+// Those of one answer share a statement, so a receipt of any of them shows them all. Fate adds the word of a commit's ports.
 func (c *Client) Statuses(ctx context.Context, signer Signer, ledger, submitter string, ids ...string) ([]*Outcome, error) {
 	if len(ids) > limits.QueryItems {
 		return nil, rejected(contract.Invalid, "", fmt.Errorf("there are %d ids, and the limit is %d", len(ids), limits.QueryItems))

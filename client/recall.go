@@ -33,9 +33,13 @@ func (c *Client) Recall(ctx context.Context, call Call) (*Outcome, error) {
 // recall asks for the status of the id first, which is all that a ledger of format 3 will tell. That shows no withdrawal, nor
 // which call had an old id, so the draft is then looked up.
 func (c *Client) recall(ctx context.Context, asker Signer, draft *Draft) (*Outcome, error) {
-	ofID, err := c.Status(ctx, asker, draft.ledger(), draft.call.Signers[0], draft.call.Id)
-	if err != nil || draft.endedAs(ofID) {
-		return ofID, err
+	known, err := c.Statuses(ctx, asker, draft.ledger(), draft.call.Signers[0], draft.call.Id)
+	if err != nil {
+		return nil, err
+	}
+	ofID := known[0]
+	if draft.endedAs(ofID) {
+		return ofID, nil
 	}
 	own, err := c.standing(ctx, asker, draft, &wire.InboxQuery{Action: &wire.InboxQuery_LookUp{LookUp: draft.encoded}})
 	if err != nil || own.Status != wire.Status_STATUS_UNKNOWN || ofID.Status == wire.Status_STATUS_UNKNOWN {

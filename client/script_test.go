@@ -467,7 +467,8 @@ func (b backend) Submit(requests []pool.Request) []bool {
 
 func (backend) Inspect(context.Context) (*wire.Inspection, error) {
 	contracts := []*wire.ContractVersion{{Name: "bank", Version: 2}}
-	return &wire.Inspection{Ledger: "cash", Height: math.MaxUint64, Contracts: contracts}, nil
+	ports := []*wire.PortStatus{{Port: &wire.Port{Name: "core"}}}
+	return &wire.Inspection{Ledger: "cash", Height: math.MaxUint64, Contracts: contracts, Ports: ports}, nil
 }
 
 func (backend) Holds(_ context.Context, asked *wire.HoldsRequest) ([]*wire.HoldDetail, error) {

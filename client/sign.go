@@ -134,7 +134,7 @@ func signBatch(key crypto.Signer, batch []consent, ready []*envelope) []*envelop
 		} else {
 			f.draft.signatures[c.place], f.paths[c.place] = signature, paths[n]
 			if f.given != nil {
-				f.draft.signatures[c.place] = beside(signature, f.given[c.place], f.given[c.place].GetSecond() != nil)
+				f.draft.signatures[c.place] = beside(signature, f.given[c.place], true)
 			}
 		}
 		if c.envelope.missing.Add(-1) == 0 {

@@ -37,25 +37,31 @@ func (c *Client) ContractVersion(ctx context.Context, signer Signer, method stri
 }
 
 func (c *Client) agreedVersion(ctx context.Context, signer Signer, ledger, name string) uint32 {
+	return c.agreedOn(ctx, signer, ledger, func(seen *wire.Inspection) uint32 {
+		active := seen.GetContracts()
+		if i := slices.IndexFunc(active, func(v *wire.ContractVersion) bool { return v.Name == name }); i >= 0 {
+			return active[i].Version
+		}
+		return 0
+	})
+}
+
+// agreedOn returns a number that the inspections of a quorum give alike, or 0. A validator that does not answer gives nil.
+func (c *Client) agreedOn(ctx context.Context, signer Signer, ledger string, read func(*wire.Inspection) uint32) uint32 {
 	validators, _ := c.Validators(ledger)
 	reports := make(chan uint32, len(validators))
 	for _, validator := range validators {
 		go func() {
 			inspection, _ := validator.Inspect(ctx, signer)
-			active := inspection.GetContracts()
-			if i := slices.IndexFunc(active, func(v *wire.ContractVersion) bool { return v.Name == name }); i >= 0 {
-				reports <- active[i].Version
-			} else {
-				reports <- 0
-			}
+			reports <- read(inspection)
 		}()
 	}
 	votes := map[uint32]int{}
 	for _, validator := range validators {
-		version := <-reports
-		votes[version]++
-		if votes[version] == validator.set.Quorum() {
-			return version
+		number := <-reports
+		votes[number]++
+		if votes[number] == validator.set.Quorum() {
+			return number
 		}
 	}
 	return 0

@@ -170,7 +170,11 @@ func (l *strand) turnAway(call *request.Call, stranger string) *wire.Fault {
 	case l.lacksPlace(call.Signers[0], 0):
 		return l.overloaded(reason.TooManyTrees, l.undecided()-1)
 	}
-	return l.checkTerms(call)
+	fault := l.checkTerms(call)
+	if fault != nil && l.has(rule.OtherVersionsRefused) && call.ContractVersion != request.MarkVersion { // A mark must use up its id.
+		fault.Code = contract.Conflict
+	}
+	return fault
 }
 
 // lacksPlace reports whether there are too many trees, with some of a submitter's that have not been counted yet. Once half of

@@ -389,7 +389,7 @@ func TestPairedDelegatesCosignThroughTheInbox(t *testing.T) {
 		action.GetSend().Signatures[1] = must(identity.Sign(testbed.KeyOf(signer), request.CallDigest(action.GetSend().Call)))
 		return &wire.Query{Inbox: action}
 	}
-	list := &wire.Query{Inbox: &wire.InboxQuery{Action: &wire.InboxQuery_List{List: &wire.InboxListing{}}}}
+	list := &wire.Query{Format: limits.Format, Inbox: &wire.InboxQuery{Action: &wire.InboxQuery_List{List: &wire.InboxListing{}}}}
 	want := func(first, second []byte) {
 		t.Helper()
 		kept := w.asks("a", "alice", list).Inbox.Drafts[0].Signatures[1]

@@ -8,11 +8,14 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/orders"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // passage is the contract of a port that has callers. Every method of it asks the outside system, with a port.Call as its terms.
@@ -41,7 +44,7 @@ func (h *host) AskCall(method string, args []byte) []byte {
 		if !request.ValidName(method) {
 			h.reject(contract.Invalid, reason.BadName, "method", method, limits.NameBytes)
 		}
-		if !isJSON(args) {
+		if !h.isJSON(args) {
 			h.reject(contract.Invalid, reason.BadPortArgs, h.ledger.fullName(book))
 		}
 		t, attempt := p.Tree, porting{h.ledger.state}.attemptOf(p, book)
@@ -51,10 +54,15 @@ func (h *host) AskCall(method string, args []byte) []byte {
 	if len(result) == 0 {
 		return []byte("{}")
 	}
-	if !isJSON(result) {
+	if !h.isJSON(result) {
 		h.reject(contract.Failed, reason.BadPortResult, h.ledger.fullName(h.ownPort()))
 	}
 	return result
 }
 
-func isJSON(text []byte) bool { return json.Valid(text) && utf8.Valid(text) }
+func (h *host) isJSON(text []byte) bool {
+	if rule.PortsTakeNamesOnce.In(h.segment.presence.Format) {
+		return jsontext.Value(text).IsValid()
+	}
+	return json.Valid(text) && utf8.Valid(text)
+}

@@ -51,7 +51,7 @@ func (l *queries) answer(r *pendingRequest) (done bool) {
 		return true
 	}
 	if query.Inbox != nil {
-		l.emitAnswer(l.useInbox(who, query))
+		l.emitAnswer(l.fitTo(query, l.useInbox(who, query)))
 		return true
 	}
 	for end := l.meter.spent + l.meter.budget; len(r.Allowed) < len(query.Keys); {

@@ -144,10 +144,13 @@ func (r Result) unfit() error {
 	if denied && errors.Is(denial, client.ErrInvalid) && denial.Code == contract.Unauthorized { // It is outside a delegate's scope.
 		return errors.New(denial.Reason)
 	}
-	if r.Outcome == nil || r.Outcome.Brief || !errors.Is(r.Err, client.ErrRejected) {
+	if r.Outcome == nil || r.Outcome.Brief {
 		return nil
 	}
 	fault := r.Outcome.Fault
+	if !errors.Is(r.Err, client.ErrRejected) && fault.GetCause() != string(reason.OtherVersion) {
+		return nil
+	}
 	atRoot := len(fault.GetPath()) == 0 && fault.GetMethod() == r.Method
 	misread := len(fault.GetDetails()) > 0 && strings.HasPrefix(fault.Details[0], "arguments")
 	misaddressed := slices.Contains(

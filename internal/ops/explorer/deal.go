@@ -1,7 +1,6 @@
 package explorer
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,6 +40,8 @@ type deal struct {
 	// Orders are a commit's holds in outside systems. Booked is set if it has been looked up, and they have all been carried out.
 	Orders []client.Order `json:"orders,omitempty"`
 	Booked bool           `json:"booked"`
+	// Unbooked is set if it has been looked up, and some order is not known to be carried out, or its orders are not known.
+	Unbooked bool `json:"unbooked,omitempty"`
 	// Unheard is set for a split until the root has been asked which ledgers dropped it, and all of them have answered.
 	Unheard bool `json:"unheard"`
 	// DroppedBy is set in the notice of a split, which is about one ledger's part.
@@ -85,16 +86,16 @@ func crosses(outcome *client.Outcome) bool {
 	return slices.ContainsFunc(spans, func(s *wire.Span) bool { return !strings.HasPrefix(s.Method, root) })
 }
 
-// describeFound also asks ports whether the commits are booked.
-func describeFound(ctx context.Context, config Config, outcomes []*client.Outcome) []deal {
+// describeFound also shows what ports have said of the commits.
+func describeFound(outcomes []*client.Outcome) []deal {
 	deals := make([]deal, len(outcomes))
 	for i, outcome := range outcomes {
 		d, shown := &deals[i], view.OfOutcome(outcome.Id, outcome, outcome.Err())
 		*d = describe(outcome)
-		if shown.CheckBooking(ctx, config.Client, config.Viewer) != nil {
+		if shown.Outcome == view.Split && len(outcome.DroppedBy) == 0 {
 			d.Status, d.Fault = split, &fault{Code: shown.Code, Ledger: shown.Ledger, Reason: shown.Reason}
 		}
-		d.LookedUp, d.Booked = true, shown.Booked
+		d.LookedUp, d.Booked, d.Unbooked = true, shown.Booked, shown.Unbooked != ""
 	}
 	return deals
 }

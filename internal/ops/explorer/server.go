@@ -144,7 +144,7 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request) {
 	// A page first takes what is known soon. If that leaves a ledger out, it asks again with patience.
 	patient := r.Form.Has("patient")
 	found := watch.Find(ctx, s.config.Client, s.config.Viewer, submitters, id, func(watch.Findings) bool { return patient })
-	answer.Deals, answer.Trouble = describeFound(r.Context(), s.config, found.Calls), trouble(found)
+	answer.Deals, answer.Trouble = describeFound(found.Calls), trouble(found)
 	if found.TurnedAway != nil {
 		answer.TurnedAway = reasons(found.TurnedAway)
 	}

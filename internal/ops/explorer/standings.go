@@ -68,7 +68,11 @@ func (f *feed) askStandings(ctx context.Context, listed []deal) {
 	answers := make([]*client.Outcome, len(open))
 	var asking sync.WaitGroup
 	for i, commit := range open {
-		asking.Go(func() { answers[i], _ = f.client.Status(ctx, f.viewer, f.ledger, commit.submitter, commit.id) })
+		asking.Go(func() {
+			if known, err := f.client.Statuses(ctx, f.viewer, f.ledger, commit.submitter, commit.id); err == nil {
+				answers[i] = known[0]
+			}
+		})
 	}
 	asking.Wait()
 	for i, answer := range answers {

@@ -101,8 +101,6 @@ func (g *gateway) status(r *request) (any, error) {
 	shown := view.OfOutcome(id, known, known.Err())
 	if shown.Outcome == view.Split {
 		err = known.Err()
-	} else {
-		err = shown.CheckBooking(r.ctx, g.Client, r.signer)
 	}
 	return withReceipt(shown, known, wantsReceipt), err
 }

@@ -3,7 +3,6 @@ package view
 import (
 	"context"
 	"errors"
-	"time"
 
 	"harbourline.example/calltree/client"
 )
@@ -21,19 +20,18 @@ func (o *Outcome) AwaitBooking(ctx context.Context, c *client.Client, asker clie
 	return o.ShowBooking(c.Booked(ctx, asker, o.Certified))
 }
 
-// CheckBooking is AwaitBooking without the wait, and only for a commit that names orders.
-func (o *Outcome) CheckBooking(ctx context.Context, c *client.Client, asker client.Signer) error {
-	if o.Outcome != Committed || len(o.Orders) == 0 {
-		return nil
+// showFate takes the word of a commit's ports, if they have been asked. The commit itself stands though they have not answered.
+func (o *Outcome) showFate(outcome *client.Outcome) {
+	booked, asked := outcome.Booked()
+	switch err := outcome.Err(); {
+	case !asked || errors.Is(err, client.ErrSplit):
+	case err != nil:
+		o.Outcome, o.Code, o.Ledger, o.Reason, o.Unbooked = Committed, "", "", "", err.Error()
+	case booked:
+		o.Booked = len(o.Orders) > 0
+	default:
+		o.Unbooked = "an outside system has yet to carry out its part"
 	}
-	const checkWithin = 3 * time.Second // The answer about the commit must not wait for a port's ledger that is down.
-	ctx, cancel := context.WithTimeout(ctx, checkWithin)
-	defer cancel()
-	booked, err := c.IsBooked(ctx, asker, o.Certified)
-	if err == nil && !booked {
-		err = errors.New("an outside system has yet to carry out its part")
-	}
-	return o.ShowBooking(err)
 }
 
 // ShowBooking takes the error of a commit's wait to be booked, and returns it if it is a split.

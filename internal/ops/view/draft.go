@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"strconv"
 	"time"
 
@@ -140,7 +141,7 @@ func Unwithdrawn(stands *client.Outcome) error {
 	case wire.Status_STATUS_REJECTED:
 		return nil
 	case wire.Status_STATUS_COMMITTED:
-		if split := stands.Err(); split != nil {
+		if split := stands.Err(); errors.Is(split, client.ErrSplit) {
 			return split
 		}
 		return &client.Error{Kind: client.ErrInvalid, Code: CodeCommitted, Reason: "the call had committed, so it cannot be withdrawn"}

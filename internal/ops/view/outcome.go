@@ -186,6 +186,7 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 	}
 	view.SignedBy, view.Certified = outcome.Statement.SignedBy(), outcome
 	view.Unjudged, view.Orders = outcome.Unjudged(), outcome.Orders()
+	view.showFate(outcome)
 	if outcome.Status == wire.Status_STATUS_REHEARSED {
 		view.Outcome, view.Applied = Rehearsed, false
 	}
@@ -243,6 +244,11 @@ func Follow(ctx context.Context, c *client.Client, call client.Call, untilApplie
 	}
 	pending := c.Submit(call)
 	outcome, err := pending.Saved(ctx)
+	if err == nil && outcome.Repeated && len(call.Signers) > 0 { // A port may have split it since it first committed.
+		if judged := c.Fate(ctx, call.Signers[0], outcome); errors.Is(judged.Err(), client.ErrSplit) {
+			outcome, err = judged, judged.Err()
+		}
+	}
 	if err != nil || !untilApplied {
 		return OfOutcome(pending.ID(), outcome, err), outcome, err
 	}

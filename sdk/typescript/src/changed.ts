@@ -41,14 +41,24 @@ export interface Deal {
   events: { contract: string; name: string; data: Json }[];
 }
 
+/** A method may take no notice of its arguments, so those are read only when asked for, and cannot stop the reader. */
+const callOf = ({ method, args, result, ledgers }: wire.DealPart): Deal["call"] => ({
+  method,
+  get args() {
+    return decodeJson(args);
+  },
+  result: decodeJson(result),
+  ledgers,
+});
+
 /** Adds some more of a block, which may go on with its last deal. */
 export function extend(block: ChangedBlock, ledger: string, more: wire.ChangedBlock): void {
   for (const part of more.deals) {
     let deal = block.deals.at(-1);
     if (deal?.index !== part.index) {
-      const { index, root, signers, method, ledgers } = part;
+      const { index, root, signers, method } = part;
       deal = { index, reference: hex(part.reference), root, signers, records: [], postings: [], events: [] };
-      if (method) deal.call = { method, args: decodeJson(part.args), result: decodeJson(part.result), ledgers };
+      if (method) deal.call = callOf(part);
       block.deals.push(deal);
     }
     if (part.id) [deal.submitter, deal.id] = [part.submitter, part.id];

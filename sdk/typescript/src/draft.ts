@@ -9,7 +9,7 @@ import { checkId, newId } from "./id.js";
 import { decodeJson, encodeJson } from "./json.js";
 import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
-import type { Json, Outcome } from "./results.js";
+import { CalltreeError, type Json, type Outcome } from "./results.js";
 import { sealingKeys } from "./sealed.js";
 import { checkBarred, checkKnownCut, checkLatestCut, cutToSign } from "./consent.js";
 import { type Signer, verifies } from "./signer.js";
@@ -183,7 +183,7 @@ export class Draft implements Required<Terms> {
   }
 
   get args(): Json {
-    return decodeJson(this.#call.args);
+    return decodeJson(this.#call.args, true);
   }
 
   get signers(): readonly string[] {
@@ -246,13 +246,13 @@ export class Draft implements Required<Terms> {
    */
   async sign(signer: Signer): Promise<void> {
     this.#checkLatest();
-    return this.signToSend(this.#trust, signer);
+    this.#checkMaySign(this.#trust);
+    return this.#sign(signAlone, signer, 1, false);
   }
 
   /** Is `sign` beside another key of the same party, as a paired delegate needs. Either can then submit the draft, and retry it. */
   async countersign(signer: Signer): Promise<void> {
-    const first = this.#signatures[this.signers.indexOf(signer.name)];
-    if (![first, first?.second].some((s) => s?.signature.length && !same(s.publicKey, signer.publicKey))) {
+    if (colleagues(this.#signatures[this.signers.indexOf(signer.name)], signer.publicKey).length === 0) {
       throw noVerdict(invalid(`no other key has signed for ${quote(signer.name)}, so there is nothing to countersign`));
     }
     this.#checkLatest();
@@ -263,7 +263,28 @@ export class Draft implements Required<Terms> {
   /** Is `sign` for a draft that goes to an inbox, where one from before the latest cut is answered with its outcome. */
   async signToSend(trust: Trust, signer: Signer): Promise<void> {
     this.#checkMaySign(trust);
-    return this.#sign(signAlone, signer, 1, false);
+    return this.#sign(signAlone, signer, 1, true);
+  }
+
+  /**
+   * Sends or submits the draft, which keeps the maker of each signer's place so that the receipt names it. Only the ledger knows
+   * whether that key has ended since. If it turns the draft down, the draft goes again without the makers.
+   */
+  async keepingMakers<T>(signers: readonly Signer[], send: (copy: Draft) => Promise<T>): Promise<T> {
+    const less = this.clone();
+    let hasMaker = false;
+    for (const { name, publicKey } of signers) {
+      const place = this.signers.indexOf(name);
+      const [maker, next = create(SignatureSchema)] = colleagues(this.#signatures[place], publicKey);
+      if (maker) [less.#signatures[place], hasMaker] = [next, true];
+    }
+    try {
+      return await send(this.clone());
+    } catch (error) {
+      const denied = error instanceof CalltreeError && !error.outcome && ["unauthorized", "invalid"].includes(error.code);
+      if (!denied || !hasMaker) throw error;
+      return less.keepingMakers(signers, send);
+    }
   }
 
   #checkLatest(): void {
@@ -282,7 +303,7 @@ export class Draft implements Required<Terms> {
 
   /** Is `sign` for the copy of a draft that is being sent. */
   signBy(sign: Sign, signer: Signer, attempt = 1): Promise<void> {
-    return this.#sign(sign, signer, attempt, this.#signatures[this.signers.indexOf(signer.name)]?.second !== undefined);
+    return this.#sign(sign, signer, attempt, true);
   }
 
   async #sign(sign: Sign, signer: Signer, attempt: number, pairs: boolean): Promise<void> {
@@ -330,13 +351,24 @@ export class Draft implements Required<Terms> {
   }
 }
 
-/** Returns a fresh signature with what it keeps of the party's earlier one, which is only ever the other key of a pair. */
+/** Returns the signatures in a place that another key than one's own has made. The first is the maker's, which signed first. */
+function colleagues(place: Signature | undefined, own: Uint8Array): Signature[] {
+  return [place?.second, place].flatMap((s) =>
+    s?.signature.length && !same(s.publicKey, own)
+      ? [create(SignatureSchema, { publicKey: s.publicKey, signature: s.signature })]
+      : [],
+  );
+}
+
+/** Returns a fresh signature with what it keeps of the party's earlier ones. Unless it pairs, that is only a pair that it is in. */
 function beside(fresh: Signature, earlier: Signature | undefined, pairs: boolean): Signature {
-  if (!earlier || (!earlier.second && !pairs)) return fresh;
-  const { publicKey, signature, second } = earlier;
-  if (same(publicKey, fresh.publicKey)) return { ...fresh, second };
-  const joins = pairs || !second?.signature.length || same(second.publicKey, fresh.publicKey);
-  return joins ? { ...fresh, second: create(CountersignatureSchema, { publicKey, signature }) } : fresh;
+  if (!earlier) return fresh;
+  const { second } = earlier;
+  if (same(earlier.publicKey, fresh.publicKey)) return { ...fresh, second };
+  const inPair = second && (!second.signature.length || same(second.publicKey, fresh.publicKey));
+  const [maker] = colleagues(earlier, fresh.publicKey);
+  if (!maker || !(pairs || inPair)) return fresh;
+  return { ...fresh, second: create(CountersignatureSchema, { publicKey: maker.publicKey, signature: maker.signature }) };
 }
 
 function check({ method, args, signers, id, deadlineMs }: Call): void {

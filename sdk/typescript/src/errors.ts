@@ -40,3 +40,7 @@ export function describe(error: unknown): string {
 export function quote(text: unknown): string {
   return JSON.stringify(String(text).slice(0, 80));
 }
+
+/** A ledger says only in words that its format does not know some part of a request. */
+export const needsLaterFormat = (error: unknown): boolean =>
+  error instanceof CalltreeError && error.code === "invalid" && error.reason.includes("needs a ledger in format");

@@ -1,9 +1,11 @@
 import { UnacceptedError } from "./cut.js";
 import { Draft } from "./draft.js";
-import { invalid, noVerdict, ProofError, quote } from "./errors.js";
+import { invalid, needsLaterFormat, noVerdict, ProofError, quote } from "./errors.js";
+import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
 import { ask, type Asker, confirmed, type Questions, readStatus } from "./query.js";
 import { CalltreeError, type Outcome } from "./results.js";
+import { hasFormat } from "./statement.js";
 
 /** A draft as its root ledger keeps it for its signers. */
 export interface SharedDraft {
@@ -21,6 +23,25 @@ export interface SharedDraft {
 }
 
 type Answer = Awaited<ReturnType<typeof ask>>;
+
+/** The ledgers that are known to hide the second keys of drafts from a query that states no format. */
+const fitting = new WeakSet<Asker["courier"]>();
+
+/** States this SDK's format, but only to a ledger that has shown that it can read that. So the first query is made twice. */
+async function askWhole(asker: Asker, questions: Questions): Promise<Answer> {
+  if (fitting.has(asker.courier)) {
+    try {
+      return await ask(asker, { ...questions, format: limits.format });
+    } catch (error) {
+      if (!needsLaterFormat(error)) throw error;
+      fitting.delete(asker.courier); // Those validators have yet to reach the switch.
+    }
+  }
+  const answer = await ask(asker, questions);
+  if (!hasFormat(answer.statement, 8)) return answer;
+  fitting.add(asker.courier);
+  return askWhole(asker, questions);
+}
 
 function sharedDrafts({ courier: { trust } }: Asker, { inbox, outcomes, statement }: Answer): SharedDraft[] {
   return (inbox?.drafts ?? []).map((shared, n) => {
@@ -56,7 +77,8 @@ async function change(asker: Asker, draft: Draft, questions: () => Promise<Quest
     if (!draft.isFor(asker.courier.trust)) throw invalid("the call was prepared for another consortium");
     if (!draft.signers.includes(name)) throw invalid(`${quote(name)} is not one of the call's signers`);
     if (draft.dryRun) throw invalid("a dry run cannot be sent or withdrawn: send the real call, which its signers can rehearse");
-    return await ask(asker, await questions());
+    const asked = await questions();
+    return await (asked.inbox?.action?.case === "send" ? askWhole : ask)(asker, asked);
   } catch (error) {
     throw asChange(error);
   }
@@ -98,7 +120,7 @@ export async function readInbox(asker: Asker, ended: boolean): Promise<SharedDra
   const drafts: SharedDraft[] = [];
   let cursor = "";
   do {
-    const answer = await ask(asker, { inbox: { action: { case: "list", value: { cursor, ended } } } });
+    const answer = await askWhole(asker, { inbox: { action: { case: "list", value: { cursor, ended } } } });
     drafts.push(...sharedDrafts(asker, answer));
     cursor = answer.inbox?.cursor ?? "";
   } while (cursor !== "");

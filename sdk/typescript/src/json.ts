@@ -1,4 +1,4 @@
-import { isInteger, parse } from "lossless-json";
+import { compareNumber, isInteger, isNumber } from "lossless-json";
 import { invalid } from "./errors.js";
 import type { Json } from "./results.js";
 
@@ -6,8 +6,38 @@ const decoder = new TextDecoder();
 const deepest = 1000;
 const loneSurrogate = /\p{Surrogate}/u;
 
-export function decodeJson(bytes: Uint8Array): Json {
-  return parse(decoder.decode(bytes), null, (digits) => (isInteger(digits) ? BigInt(digits) : Number(digits))) as Json;
+/** Matches each string, with the colon that makes it a name, and each number. */
+const tokens = /"[^"\\]*(?:\\.[^"\\]*)*"(\s*:)?|[-\d][-+.\deE]*/g;
+
+/**
+ * Reads any JSON that a ledger takes, however deep, and rounds no number. An integer is a bigint, and a fraction that a number
+ * cannot hold is its digits. A name that comes twice has its last value, unless `unique` refuses that.
+ */
+export function decodeJson(bytes: Uint8Array, unique = false): Json {
+  const numbers: string[] = [];
+  let names = 0;
+  // The built-in parser does not recurse, but it rounds. So it is given the place of each number instead.
+  const text = decoder.decode(bytes).replace(tokens, (token, colon?: string) => {
+    if (colon) names++;
+    return token.startsWith('"') || !isNumber(token) ? token : String(numbers.push(token) - 1);
+  });
+  const root = [JSON.parse(text) as Json];
+  for (const open: object[] = [root]; open.length > 0;) {
+    const holder = open.pop() as Record<string, Json>;
+    for (const [name, value] of Object.entries(holder)) {
+      if (!Array.isArray(holder)) names--;
+      if (typeof value === "number") holder[name] = exactly(numbers[value] ?? "");
+      else if (typeof value === "object" && value !== null) open.push(value);
+    }
+  }
+  if (unique && names > 0) throw new SyntaxError("the JSON gives a name twice");
+  return root[0] ?? null;
+}
+
+function exactly(digits: string): Json {
+  if (isInteger(digits)) return BigInt(digits);
+  const number = Number(digits);
+  return Number.isFinite(number) && compareNumber(digits, String(number)) === 0 ? number : digits;
 }
 
 /** Refuses any value that JSON would change, so that nobody signs what they did not mean. */

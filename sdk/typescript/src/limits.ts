@@ -1,6 +1,9 @@
 /** The version of every signed message. */
 export const version = 2;
 
+/** The latest format whose answers this SDK can read. */
+export const format = 8;
+
 export const fewestSeats = 4;
 export const mostSeats = 31;
 

@@ -1,3 +1,4 @@
+import type { Fate } from "./booked.js";
 import { faultError } from "./errors.js";
 import { decode, hex } from "./format.js";
 import { type Outcome as Certified, type Span, SpanSchema, Status, TraceSchema } from "./gen/calltree/v1/call_pb.js";
@@ -34,7 +35,8 @@ export class CertifiedOutcome implements Outcome {
   readonly #statement: Statement;
   readonly #openingKey?: Uint8Array;
   #rival?: Outcome;
-  readonly status: Outcome["status"];
+  #fate?: Fate;
+  status: Outcome["status"];
   readonly id: string;
   readonly method: string;
   readonly signers: readonly string[];
@@ -76,6 +78,18 @@ export class CertifiedOutcome implements Outcome {
     return displaced;
   }
 
+  /** For a commit: the same, with the word of its ports. */
+  judged(fate: Fate): Outcome {
+    const judged = new CertifiedOutcome(this.#certified, this.#statement, this.applied);
+    judged.#fate = fate;
+    if (fate.failure?.kind === "split") judged.status = "split";
+    return judged;
+  }
+
+  get booked(): boolean | undefined {
+    return this.#fate?.booked;
+  }
+
   get statement(): Statement {
     return this.#statement;
   }
@@ -103,6 +117,10 @@ export class CertifiedOutcome implements Outcome {
       retryAfterMs: Number(fault?.retryAfterMs ?? 0),
       outcome: this,
     };
+    if (this.#fate?.failure) {
+      const { kind, code, reason, ledger } = this.#fate.failure;
+      return new CalltreeError(kind, code, reason, { ...details, ledger });
+    }
     // A root that has lost a commit knows only its id, and so takes even the same call for another.
     const { droppedBy } = fault?.cause === "id_reused" ? (this.standing ?? this) : this;
     if (droppedBy.includes(this.#statement.ledger)) {
@@ -139,6 +157,7 @@ export class CertifiedOutcome implements Outcome {
   }
 
   get orders(): Order[] {
+    if (this.#fate) return this.#fate.orders;
     return this.#marked("outside").map((key) => {
       const slash = key.lastIndexOf("/");
       return { port: key.slice(0, slash), id: key.slice(slash + 1) };

@@ -59,8 +59,13 @@ export interface Outcome {
    * asked, each as ledger/port.
    */
   readonly unjudged: { debits: string[]; credits: string[]; ports: string[] } | undefined;
-  /** The holds that a commit has placed in outside systems. A brief outcome does not say. */
+  /** The holds that a commit has placed in outside systems. A brief outcome says only if `booked` is set. */
   readonly orders: Order[];
+  /**
+   * Whether those have all been carried out. Only `status`, `wait` and `withdraw` ask the ports. The status is then "split" if one
+   * will not be, and `error` is of the kind "unknown" if that could not be checked.
+   */
+  readonly booked?: boolean | undefined;
   /** Every ledger in the tree is known to have applied the commit, so that reads there show it. */
   readonly applied: boolean;
   /** The ledgers that will never apply the commit, because they have lost it in a cut, or settled it as an abort. */

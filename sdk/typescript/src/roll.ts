@@ -1,6 +1,6 @@
 import type { Courier } from "./courier.js";
 import { readPeers } from "./description.js";
-import { describe } from "./errors.js";
+import { describe, needsLaterFormat } from "./errors.js";
 import { asChange } from "./inbox.js";
 import type { Asker } from "./query.js";
 import { CalltreeError } from "./results.js";
@@ -28,11 +28,9 @@ export interface Roll {
   missing: Map<string, unknown>;
 }
 
-// A ledger says only in words that it does not know the member, or that its format has no delegates.
+// A ledger says only in words that it does not know the member.
 const isStranger = (error: unknown) =>
   error instanceof CalltreeError && error.code === "unauthorized" && error.reason.endsWith(" is not a member");
-const isTooOld = (error: unknown) =>
-  error instanceof CalltreeError && error.code === "invalid" && error.reason.includes("needs a ledger in format");
 
 /** Asks the ledgers side by side. Each that answers, at the height returned, is then asked which others it has registered. */
 export async function askEveryLedger(every: EveryLedger, ask: (asker: Asker) => Promise<bigint>): Promise<Roll> {
@@ -53,7 +51,7 @@ export async function askEveryLedger(every: EveryLedger, ask: (asker: Asker) => 
       return await readPeers(asker, await ask(asker));
     } catch (error) {
       if (isStranger(error)) return new Map<string, boolean>();
-      if (isTooOld(error)) return readPeers(asker, 0n);
+      if (needsLaterFormat(error)) return readPeers(asker, 0n);
       throw error;
     }
   };

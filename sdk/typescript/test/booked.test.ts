@@ -106,6 +106,8 @@ test("a hold that has ended the other way is a split, for clients, health and th
   await assert.rejects(client.call(payment("split"), { ...patient, until: "booked" }), { kind: "split" });
   while (!(await devnet.cli("health").then(() => "", troubles)).includes("SPLIT: the outside system")) await sleep(200);
   await shows("[aria-label=cash]", /port core is stopped · 22 booked · 2 split/);
+  assert.equal((await client.status(alice, { ledger: "cash", id: "split" }, patient)).status, "split");
+  await assert.rejects(client.wait(alice, { ledger: "cash", id: "split" }, patient), { kind: "split" });
   // A file's first run rehearses its lines, which a port that has stopped refuses.
   assert.match(await batch("split", "2m"), /"outcome":"split".*exit 8$/s);
   await shows("#deal .failure", /split at cash/);

@@ -73,5 +73,19 @@ describe("delegates", () => {
     assert.deepEqual(actors(await client.submit(passed, [checker], patient)), both);
     writeFileSync(file, passed.toBytes());
     assert.match(await devnet.cli("submit", file), /alice\/maker/);
+
+    const made = async (key: Signer) => {
+      const draft = prepare();
+      await draft.sign(key);
+      return draft;
+    };
+    const approved = await made(maker);
+    await approved.countersign(checker);
+    assert.deepEqual(actors(await client.submit(approved, [alice], patient)), ["alice/maker"]);
+    assert.deepEqual((await client.send(checker, await made(maker), patient)).draft.missing, []);
+    const orphan = await made(maker);
+    await orphan.countersign(checker);
+    await client.revokeDelegate(alice, "home", maker.publicKey, patient);
+    assert.deepEqual(actors(await client.submit(orphan, [alice], patient)), ["alice/checker"]);
   });
 });

@@ -7,8 +7,9 @@ const ledgerColours = 8;
 function standing(deal, brief) {
   if (deal.status !== "committed") return badge(tones[deal.status] ?? "quiet", deal.status.replace("_", " "));
   if (deal.applied && deal.booked) return badge("good", brief ? "booked" : "committed, applied and booked");
-  if (deal.applied && deal.orders && brief) return badge("quiet", "committed");
-  if (deal.applied && deal.orders) return badge(deal.lookedUp ? "warning" : "quiet", "committed, not known to be booked");
+  const unbooked = deal.orders || deal.unbooked;
+  if (deal.applied && unbooked && brief) return badge("quiet", "committed");
+  if (deal.applied && unbooked) return badge(deal.lookedUp ? "warning" : "quiet", "committed, not known to be booked");
   if (deal.applied) return badge("good", brief ? "committed" : "committed, and applied");
   return deal.lookedUp ? badge("warning", brief ? "not yet applied" : "committed, not yet applied") : badge("quiet", "committed");
 }

@@ -106,7 +106,7 @@ async function refresh() {
 }
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
-const isDone = (deal) => deal.applied && (deal.booked || !deal.orders);
+const isDone = (deal) => deal.applied && (deal.booked || !(deal.orders || deal.unbooked));
 const maySplit = (deal) => (deal.status === "committed" && !isDone(deal)) || deal.unheard;
 const mayChange = (deal) => !deal.overtaken && (deal.status === "refused" || deal.status === "running" || maySplit(deal));
 const cutsOf = (ledger) => ledger?.epochs?.filter((epoch) => epoch.byCut) ?? [];
@@ -126,8 +126,8 @@ function sequel(picked, found) {
   const mended = now?.status === "committed" && picked.droppedBy !== picked.root;
   if (picked.droppedBy && (now?.status === "split" || mended)) return [now];
   if (now?.attempt === picked.attempt && (picked.status === "committed" || picked.unheard)) {
-    const { status, applied, booked, unheard, fault } = now;
-    return [{ ...picked, status, applied, booked, unheard, fault, lookedUp: true }];
+    const { status, applied, booked, unbooked, unheard, fault } = now;
+    return [{ ...picked, status, applied, booked, unbooked, unheard, fault, lookedUp: true }];
   }
   const later = now && (now.attempt !== picked.attempt || now.status !== picked.status);
   return later ? [now, { ...picked, overtaken: true }] : [picked];
