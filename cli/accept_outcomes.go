@@ -126,7 +126,7 @@ func (r rejections) readJSON(text []byte) error {
 func (r rejections) addJSON(root string, value json.RawMessage) error {
 	var shape struct {
 		Outcome, Certificate, Call, Event, State json.RawMessage
-		Ledger                                   string
+		Ledger, Cursor                           string
 		Entries, Drafts                          []json.RawMessage
 	}
 	switch err := json.Unmarshal(value, &shape); {
@@ -149,6 +149,8 @@ func (r rejections) addJSON(root string, value json.RawMessage) error {
 			err = cmp.Or(err, r.addJSON("", each))
 		}
 		return err
+	case shape.Ledger != "" && shape.Cursor != "": // It is a line of the gateway's stream that says only how far that has come.
+		return nil
 	}
 	return errNoOutcome
 }

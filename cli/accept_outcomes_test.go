@@ -24,6 +24,7 @@ func TestRejectionsAreReadFromEveryKindOfOutput(t *testing.T) {
 		"\ufeff" + strings.ReplaceAll(rejected, `,"`, ",\r\n  \""):                         whole,
 		`{"ledger":"cash","event":{}}{"call":` + rejected + "}":                            whole,
 		`{"drafts":[{"state":"waiting"},{"state":"rejected","outcome":` + rejected + "}]}": whole,
+		`{"ledger":"cash","cursor":"7.0"}{"call":` + rejected + "}":                        whole,
 		`{"entries":[{"ledger":"cash","call":` + rejected + "}]}":                          whole,
 		`{"id":"a","outcome":"rejected","ledger":"title"}`:                                 bare, // That is the ledger which caused it.
 		"line,id,outcome\r\n1,'a,rejected\r\n2,b,refused\r\n":                              bare,

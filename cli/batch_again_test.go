@@ -70,6 +70,13 @@ func TestEveryRunOfAFileEnds(t *testing.T) {
 	batch(`{"args":{"n":1}}`+"\n", "--method east/acct.charge --name east/alice/paired --as alice/clerk").
 		exits(2).says("needs a second key", "keep the file and its name").omits("Run the same file again")
 
+	two, flags := `{"args":{"n":1}}`+"\n"+`{"args":{"n":2}}`+"\n", "--method east/acct.charge --name east/alice/withdrawn"
+	draft := filepath.Join(folder, "draft")
+	u.run(`prepare east/acct.charge {"n":1} --signers alice --id %s --out %s`, batch(two, flags+" --check").outcomes()[0].ID, draft)
+	u.run("withdraw %s --as alice", draft)
+	batch(two, flags).exits(3)
+	batch(two, flags).exits(2).says("which has ended")
+
 	u.run(`call east/acct.pay {"n":1} --as alice --id PAY-1`)
 	deploy("amount")
 	const line = `{"id":"%s","method":"east/acct.%s","args":{"n":1}}` + "\n"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -147,6 +148,10 @@ Without --public-key, the key is members/MEMBER/NAME.key, which is made if it is
 			}
 		}
 		changes, err := of.Add(ctx, d)
+		if !flags.Changed("public-key") && errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), "has revoked that key") {
+			file := filepath.Join(s.network.Dir, config.MembersFolder, of.Member.Name, d.Name+".key")
+			err = fmt.Errorf("%w\nThat key is in %s. Delete the file, and this command makes a new one", err, file)
+		}
 		return s.printChanges(*asJSON, changes, err)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -100,11 +101,18 @@ func testPairedDelegates(u user) {
 	u.run("submit %s --as alice", signed("back-office", "maker", "checker")).says("committed", "alice/maker")
 	u.run("submit %s --as alice/boss", signed("third", "maker")).says("committed", "alice/maker", "alice/boss")
 	file = signed("sent", "maker")
-	u.run("send %s --as alice/checker", file).omits("Yet to sign")
+	u.run("send %s --as alice/checker", file).lineWith("Yet to sign").says("nobody")
 	u.run("delegate add leaver --as alice --method east/wallet.* --paired --expires 1h")
 	file, sent := signed("left", "leaver", "checker"), signed("left-sent", "leaver")
 	u.run("delegate revoke leaver --as alice")
 	u.run("submit %s --as alice/boss", file).says("committed", "alice/checker", "alice/boss").omits("leaver")
+	u.try("delegate add leaver --as alice --read east/ --expires 1h").exits(2).says("members/alice/leaver.key. Delete the file")
+	desk := u.TempDir()
+	must(u.T, os.MkdirAll(filepath.Join(desk, "members/alice"), 0o700))
+	for _, name := range []string{"genesis.pb", "members/alice/leaver.key", "members/alice/maker.key"} {
+		write(u.T, filepath.Join(desk, name), read(u.T, filepath.Join(strings.Fields(u.flags)[1], name)))
+	}
+	user{u.T, "-n " + desk}.run("prepare %s --signers alice --out %s/draft", payWest, desk).says("version 1").omits("has not said")
 	u.run("send %s --as alice/checker", sent).lineWith("Yet to sign").says("alice")
 }
 

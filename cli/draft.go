@@ -77,18 +77,21 @@ func (app App) prepareCommand() *cobra.Command {
 }
 
 // activeVersion lets a draft name the version that it binds. It returns 0 if the ledger does not say in time, and the
-// draft then binds the contract's first version. Only a member of the ledger may ask, so it prefers the key of a party.
+// draft then binds the contract's first version. Only a member of the ledger may ask, and any key in the folder may have
+// been revoked. So it tries the keys of the parties in turn, or else the folder's first.
 func (s *session) activeVersion(ctx context.Context, method string, parties []string) uint32 {
-	names := s.network.AllSigners()
+	all := s.network.AllSigners()
+	names := slices.DeleteFunc(slices.Clone(all), func(name string) bool { return !slices.Contains(parties, config.MemberOf(name)) })
 	if len(names) == 0 {
-		return 0
+		names = all[:min(1, len(all))]
 	}
-	name := names[max(0, slices.IndexFunc(names, func(name string) bool { return slices.Contains(parties, config.MemberOf(name)) }))]
-	key, err := s.network.Key(name)
-	if err != nil {
-		return 0
+	var askers []client.Signer
+	for _, name := range names {
+		if key, err := s.network.Key(name); err == nil {
+			askers = append(askers, client.Signer{Name: config.MemberOf(name), Key: key})
+		}
 	}
-	return view.ActiveVersion(ctx, s.Client, client.Signer{Name: config.MemberOf(name), Key: key}, method)
+	return view.ActiveVersion(ctx, s.Client, method, askers...)
 }
 
 func (app App) showCommand() *cobra.Command {

@@ -71,7 +71,7 @@ func fateOf(orders []Order, words []wire.Booking, silence error) *fate {
 	} else if n := slices.Index(words, wire.Booking_BOOKING_DOUBTED); n >= 0 {
 		f.failure = orders[n].doubted()
 	} else if n := slices.Index(words, unheard); n >= 0 {
-		cause := fmt.Errorf("the call has committed, but port %s has not said what became of its order: %v", orders[n].Port, silence)
+		cause := fmt.Errorf("the call has committed, but port %s has not said what became of its order: %w", orders[n].Port, silence)
 		f.failure = unknown(contract.Unavailable, orders[n].ledger(), cause)
 	} else {
 		f.booked = !slices.ContainsFunc(words, func(word wire.Booking) bool { return word != wire.Booking_BOOKING_BOOKED })

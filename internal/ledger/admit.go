@@ -171,7 +171,8 @@ func (l *strand) turnAway(call *request.Call, stranger string) *wire.Fault {
 		return l.overloaded(reason.TooManyTrees, l.undecided()-1)
 	}
 	fault := l.checkTerms(call)
-	if fault != nil && l.has(rule.OtherVersionsRefused) && call.ContractVersion != request.MarkVersion { // A mark must use up its id.
+	// A mark is still rejected, since it is meant to use up its id.
+	if fault != nil && l.has(rule.OtherVersionsRefused) && call.ContractVersion != request.MarkVersion {
 		fault.Code = contract.Conflict
 	}
 	return fault

@@ -173,11 +173,28 @@ func (s Sender) checkUnfinished(ctx context.Context, c claim) error {
 	if end, err := s.findStatus(ctx, ends, isKnown); end == nil {
 		return err
 	}
-	if open, err := s.findStatus(ctx, idsOf(c.lines), isOpen); open != nil || err != nil {
+	if open, err := s.anyOpen(ctx, c.lines); open || err != nil {
 		return err
 	}
 	return fmt.Errorf("%w: %s belongs to a run which has ended, and which sent these same lines.\n"+
 		"Add --outcomes to see what became of them. If these are new payments, give them a new name", ErrNameUsed, c.name)
+}
+
+// anyOpen reports whether any line may still run. The status of an id does not show that its call has been withdrawn.
+func (s Sender) anyOpen(ctx context.Context, lines []*Line) (bool, error) {
+	undecided, err := s.without(ctx, lines, func(o *client.Outcome) bool { return !isOpen(o) })
+	if err != nil {
+		return false, err
+	}
+	for _, line := range undecided {
+		asking, cancel := s.untilSilence(ctx)
+		outcome, err := s.Client.Recall(asking, s.callOf(line))
+		cancel()
+		if err != nil || isOpen(outcome) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 func (c claim) hasMadeIDs() bool {

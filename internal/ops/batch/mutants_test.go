@@ -23,7 +23,7 @@ func TestTheSearchFindsEachRuleThatIsTakenOut(t *testing.T) {
 		"a commit counts as applied":  {"tally.go", "kind == view.Committed && r.Unapplied != nil", "false", unapplied},
 		"a made id hashes the flags":  {"made.go", "[]byte(line.Ledger())", "[]byte(line.Method)", twice + "under two ids"},
 		"earlier ids are not sought":  {"marks.go", "; sent ||", "; false && sent ||", twice + "under two ids"},
-		"no cut reopens a run":        {"marks.go", "open != nil ||", "false && open != nil ||", "cannot be finished"},
+		"no cut reopens a run":        {"marks.go", "; open ||", "; false && open ||", "cannot be finished"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			edit := overlay.Edit{File: mutant.file, Text: mutant.text, Wrong: mutant.wrong}

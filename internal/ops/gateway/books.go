@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -131,8 +132,7 @@ func (g *gateway) events(r *request) (any, error) {
 	}
 	reached := span.From
 	span.Reached = func(cursor client.Cursor) { reached = cursor }
-	found, err := g.read(r.ctx, r.signer, ledger, &span, limit)
-	more := err != nil || len(found) == limit
+	found, more, err := read(g.Client.History(r.ctx, r.signer, ledger, span), &span, limit)
 	if len(found) == 0 && err != nil {
 		if place, moved := g.bookmark(r, ledger, span.From, reached); moved {
 			return stretch{found, place.Cursor, true}, nil
@@ -146,7 +146,7 @@ func (g *gateway) events(r *request) (any, error) {
 		ctx, cancel := context.WithTimeout(r.ctx, wait)
 		defer cancel()
 		span.Follow = true
-		if found, err = g.read(ctx, r.signer, ledger, &span, 1); err != nil && ctx.Err() == nil {
+		if found, _, err = read(g.Client.History(ctx, r.signer, ledger, span), &span, 1); err != nil && ctx.Err() == nil {
 			return nil, err
 		}
 		more = len(found) > 0
@@ -219,19 +219,18 @@ func (g *gateway) bookmark(r *request, ledger string, last, reached client.Curso
 	}, true
 }
 
-// read moves the span's start past the entries that it returns.
-func (g *gateway) read(
-	ctx context.Context, signer client.Signer, ledger string, span *client.Range, limit int,
-) ([]view.Entry, error) {
-	found := []view.Entry{}
-	for entry, err := range g.Client.History(ctx, signer, ledger, *span) {
+// read moves the span's start past the entries that it returns, and reports whether there may be more.
+func read(entries iter.Seq2[client.Entry, error], span *client.Range, limit int) (found []view.Entry, more bool, _ error) {
+	found, room := []view.Entry{}, replyBytes
+	for entry, err := range entries {
 		if err != nil {
-			return found, err
+			return found, true, err
 		}
 		found, span.From = append(found, view.OfEntry(entry)...), entry.Next()
-		if len(found) >= limit {
-			break
+		room -= entry.GetOutcome().SizeVT() + entry.GetEvent().SizeVT()
+		if len(found) >= limit || room <= 0 {
+			return found, true, nil
 		}
 	}
-	return found, nil
+	return found, false, nil
 }

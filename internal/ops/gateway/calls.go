@@ -123,7 +123,7 @@ func (g *gateway) prepare(r *request) (any, error) {
 	lifetime := cmp.Or(time.Duration(asked.ValidForMs)*time.Millisecond, client.DraftLifetime)
 	call.DryRun, call.Expires = asked.DryRun, time.Now().Add(lifetime)
 	if call.ContractVersion == 0 {
-		call.ContractVersion = view.ActiveVersion(r.ctx, g.Client, r.signer, call.Method)
+		call.ContractVersion = view.ActiveVersion(r.ctx, g.Client, call.Method, r.signer)
 	}
 	d, err := g.Client.Prepare(call)
 	if err != nil {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"encoding/json"
 	"iter"
 	"time"
 
@@ -56,10 +57,10 @@ func (g *gateway) versions(r *request) (any, error) {
 	return gather(g.Client.Versions(r.ctx, r.signer, key, span), limit)
 }
 
-// gather takes whole blocks until they have so many changes. A failure after the first block only ends the reply, and the request
-// that resumes it is told why.
+// gather takes whole blocks until they have so many changes or bytes. A failure after the first block only ends the reply, and the
+// request that resumes it is told why.
 func gather(blocks iter.Seq2[*client.ChangedBlock, error], limit int) (changedBlocks, error) {
-	found := changedBlocks{Blocks: []view.ChangedBlock{}}
+	found, room := changedBlocks{Blocks: []view.ChangedBlock{}}, replyBytes
 	for block, err := range blocks {
 		if err != nil && found.Cursor == "" {
 			return found, err
@@ -69,10 +70,11 @@ func gather(blocks iter.Seq2[*client.ChangedBlock, error], limit int) (changedBl
 		}
 		found.Cursor, found.More = block.At.Cursor.String(), !block.CaughtUp
 		if !block.IsEmpty() {
-			found.Blocks = append(found.Blocks, view.OfChanges(block))
-			limit -= max(1, len(block.Deals))
+			shown := view.OfChanges(block)
+			text, _ := json.Marshal(shown) // If that fails, so does the reply.
+			found.Blocks, limit, room = append(found.Blocks, shown), limit-max(1, len(block.Deals)), room-len(text)
 		}
-		if limit <= 0 {
+		if limit <= 0 || room <= 0 {
 			break
 		}
 	}

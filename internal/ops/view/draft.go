@@ -42,12 +42,17 @@ type Draft struct {
 const VersionWait = 5 * time.Second
 
 // ActiveVersion returns the version that a new draft binds, or 0 if its ledger does not say in time.
-func ActiveVersion(ctx context.Context, c *client.Client, asker client.Signer, method string) uint32 {
+func ActiveVersion(ctx context.Context, c *client.Client, method string, askers ...client.Signer) uint32 {
 	ledger, _, _, _ := request.SplitMethod(method)
 	validators, _ := c.Validators(ledger)
 	ctx, cancel := client.Within(ctx, VersionWait, validators...)
 	defer cancel()
-	return c.ContractVersion(ctx, asker, method)
+	for _, asker := range askers {
+		if version := c.ContractVersion(ctx, asker, method); version != 0 || ctx.Err() != nil {
+			return version
+		}
+	}
+	return 0
 }
 
 // OfDraft describes a draft.

@@ -1,17 +1,22 @@
+import type { LookupAddress } from "node:dns";
 import { once } from "node:events";
 import * as http2 from "node:http2";
-import { isIP, Socket } from "node:net";
+import { isIP, type Socket } from "node:net";
 import * as tls from "node:tls";
 import { type Client, createClient } from "@connectrpc/connect";
 import { validateReadWriteMaxBytes } from "@connectrpc/connect/protocol";
 import { createTransport } from "@connectrpc/connect/protocol-connect";
 import { createNodeHttpClient } from "@connectrpc/connect-node";
+import { dial } from "./dial.js";
 import { hex, same } from "./format.js";
 import { ValidatorService } from "./gen/calltree/v1/api_pb.js";
 import * as limits from "./limits.js";
-import { lookup, split } from "./names.js";
+import { addressesOf, split } from "./names.js";
 import { screened } from "./screen.js";
 import { wireKey } from "./signer.js";
+
+/** So much may be on its way from a validator. Node's 64 KiB would let a distant one send under a megabyte a second. */
+const windowBytes = 4 << 20;
 
 /** Names what a connection is good for. A validator may keep its key, and move to another address. */
 export const endpointOf = ({ nodeKey, apiAddress }: { nodeKey: Uint8Array; apiAddress: string }): string =>
@@ -20,7 +25,10 @@ export const endpointOf = ({ nodeKey, apiAddress }: { nodeKey: Uint8Array; apiAd
 /** One HTTP/2 connection to a validator. It never keeps the process alive. */
 export class Connection {
   readonly service: Client<typeof ValidatorService>;
-  readonly #socket = new Socket().unref();
+  /** There is one for each address that has been tried. */
+  readonly #sockets: Socket[] = [];
+  #closed = false;
+  #stopLookUp?: () => void;
   /** Until this is set, no request has left. */
   established = false;
   /** While this is set, it is the name server that is silent. */
@@ -52,16 +60,19 @@ export class Connection {
 
   /** Counts the bytes that have arrived, even of a TLS record that is not yet whole. */
   get received(): number {
-    return this.#socket.bytesRead;
+    return this.#sockets.reduce((bytes, { bytesRead }) => bytes + bytesRead, 0);
   }
 
   /** HTTP/2 is given the socket only once the key has been checked, so a stranger is sent nothing. */
   async #open(authority: string, address: string, nodeKey: Uint8Array | null): Promise<http2.ClientHttp2Session> {
-    if (this.#socket.destroyed) throw new Error("the connection is closed");
+    this.#checkOpen();
     const { host, port } = split(address);
-    this.lookingUp = !isIP(host);
-    this.#socket.once("lookup", () => (this.lookingUp = false));
-    const socket = this.#socket.connect({ host, port, lookup, autoSelectFamily: true, noDelay: true });
+    const family = isIP(host);
+    this.lookingUp = family === 0;
+    const addresses = family ? [{ address: host, family }] : await this.#lookUp(host);
+    this.#checkOpen();
+    const socket = await dial(addresses, port, (socket) => this.#sockets.push(socket));
+    this.#checkOpen();
     // The pinned key takes the place of a chain and a host name.
     const secure = tls.connect({ socket, minVersion: "TLSv1.3", ALPNProtocols: ["h2"], rejectUnauthorized: false });
     secure.on("error", () => this.close());
@@ -72,10 +83,26 @@ export class Connection {
       throw new Error(`the server does not hold node key ${hex(nodeKey)}`);
     }
     this.established = true;
-    return http2.connect(authority, { createConnection: () => secure }).on("error", () => this.close());
+    const session = http2.connect(authority, { createConnection: () => secure, settings: { initialWindowSize: windowBytes } });
+    session.once("connect", () => session.destroyed || session.setLocalWindowSize(windowBytes));
+    return session.on("error", () => this.close());
+  }
+
+  /** Closing the connection ends the wait for a silent name server. */
+  #lookUp(host: string): Promise<LookupAddress[]> {
+    return new Promise<LookupAddress[]>((resolve, reject) => {
+      this.#stopLookUp = () => resolve([]);
+      addressesOf(host).then(resolve, reject);
+    }).finally(() => (this.lookingUp = false));
+  }
+
+  #checkOpen(): void {
+    if (this.#closed) throw new Error("the connection is closed");
   }
 
   close(): void {
-    this.#socket.destroy();
+    this.#closed = true;
+    this.#stopLookUp?.();
+    for (const socket of this.#sockets) socket.destroy();
   }
 }

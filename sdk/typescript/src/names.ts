@@ -1,5 +1,5 @@
 import { type LookupAddress, promises as dns } from "node:dns";
-import { isIP, type LookupFunction } from "node:net";
+import { isIP } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { following } from "./wait.js";
 
@@ -15,7 +15,7 @@ const underWay = new Map<string, Promise<LookupAddress[]>>();
  * While a name server is down, each look-up takes longer than a validator is given to answer. So all connections share one, and
  * its answer stands in for the next if that is slow too.
  */
-async function addressesOf(host: string): Promise<LookupAddress[]> {
+export async function addressesOf(host: string): Promise<LookupAddress[]> {
   const ask = async () => {
     const found = await dns.lookup(host, { all: true }).finally(() => underWay.delete(host));
     known.set(host, found);
@@ -44,14 +44,6 @@ async function firstAnswer(host: string, fresh: Promise<LookupAddress[]>): Promi
   });
   return Promise.race([fresh, direct]).finally(() => resolver.cancel());
 }
-
-/** Is for a socket that tries all of a name's addresses. */
-export const lookup: LookupFunction = (host, _, done) => {
-  addressesOf(host).then(
-    (found) => done(null, found),
-    (error: unknown) => done(error as Error, []),
-  );
-};
 
 export function split(address: string): { host: string; port: number } {
   const { hostname, port } = new URL(`tcp://${address}`);

@@ -5,7 +5,7 @@ import { type AddressInfo, createServer } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Connection } from "../src/connection.js";
-import { lookedUp, lookup } from "../src/names.js";
+import { addressesOf, lookedUp } from "../src/names.js";
 
 function nameServersSay(t: TestContext, addresses: string[]): void {
   t.mock.method(dns.Resolver.prototype, "resolve4", () => Promise.resolve(addresses));
@@ -48,7 +48,7 @@ void test("a name passes the system's queue, whose answer still counts", { timeo
   nameServersSay(t, ["127.0.0.2"]);
   const queue: ((found: unknown) => void)[] = [];
   t.mock.method(dns, "lookup", () => new Promise((resolve) => queue.push(resolve)));
-  const found = () => new Promise((resolve) => lookup("queued.test", {}, (_, addresses) => resolve(addresses)));
+  const found = () => addressesOf("queued.test");
   assert.deepEqual(await found(), [{ address: "127.0.0.2", family: 4 }]);
   const inHostsFile = [{ address: "127.0.0.3", family: 4 }];
   queue[0]?.(inHostsFile);
