@@ -46,3 +46,28 @@ func TestAFaultyPeerPassesNoOutdatedDepositOffAsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImageFromBeforeTheSwitchHidesNoLostDeposit(t *testing.T) {
+	for _, switchesAgain := range []bool{false, true} {
+		w := cutWorld{newWorld(t, "", nil)}
+		w.ledgers, w.restarts = w.ledgers[:4], true
+		w.runIn(7)
+		a := w.ledger("a")
+		w.enactAtA(bobsRole(true))
+		image := a.Checkpoint()
+		w.switchToNewest("a")
+		w.enactAtA(bobsKey("new"))
+		must(0, a.Restart(image))
+		for range 3 {
+			w.enact("a", expulsion("d"))
+			w.letIn("a", "d")
+		}
+		if switchesAgain {
+			w.switchToNewest("a")
+		}
+		w.accept(must(a.Cut(a.Checkpoint(), ledger.CutTerms{})), "b", "c", "d")
+		if view := a.View(); view.Format < 8 || view.Members["bob"] != nil {
+			t.Errorf("the stolen key is not barred in format %d, with a second switch: %t", view.Format, switchesAgain)
+		}
+	}
+}
