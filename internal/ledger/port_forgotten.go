@@ -184,7 +184,7 @@ func (l *trees) endAsPaid(p *presence, fault *wire.Fault) bool {
 	says := strings.Clone(fault.Ledger)
 	if reached >= 0 {
 		says = claimants[reached].Peer()
-	} else if reason.Cause(fault.Cause) != reason.PortPaid {
+	} else if cause := reason.Cause(fault.Cause); cause != reason.PortPaid && cause != reason.AppliedBefore {
 		return false
 	}
 	commit, attempt := commitOf(p.Tree), proto.CloneOf(p.Attempt)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"harbourline.example/calltree/contract"
@@ -188,7 +189,7 @@ func (l *strand) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 	}
 	// A refusal would go by way of the caller, and a ledger of format 5 takes this cause for a lie unless it is the root and has
 	// it at first hand. So the segment fails, before it has run.
-	if fault := l.checkStopped(call); fault != nil {
+	if fault := cmp.Or(l.checkStopped(call), l.checkApplied(t)); fault != nil {
 		fault.Method, fault.Path = call.Method, call.Path
 		l.failTree(p, fault, call.Trail)
 	}

@@ -4,6 +4,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "aborted_elsewhere": "it has been settled as an abort on %s, so it cannot be committed",
   "after_forward": "the method used its context after Forward, for example in a deferred function",
   "answer_too_large": "the answer is larger than %s bytes",
+  "applied_before": "ledger %s had carried out this call before it was founded again, so it is split",
   "applied_elsewhere": "it has been applied on %s, so it cannot be aborted",
   "arguments_too_large": "the arguments for %s are larger than %s bytes",
   "bad_callers": "a port can have %s callers, each a member's name or ledger/contract",
