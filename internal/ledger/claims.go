@@ -118,10 +118,12 @@ func (v levelling) heedsProofs(p *presence, answer *ledgerpb.Followed) bool {
 	}
 	counts := func(proof []byte) bool { return l.isCountedIn(p, proof) }
 	switch i := slices.IndexFunc(answer.Certified, counts); {
+	case p.InLine:
 	case answer.AskAgain:
 		l.askNow(p)
 	case i >= 0 && p.Fenced:
 		p.holdCommit(answer.Certified[i])
+	case i >= 0 && l.putInLine(p, answer.Certified[i]):
 	case i >= 0:
 		l.onDecision(v.peer, answer.Serial, l.provedVotes(p, answer.Certified[i]), answer.Certified[i])
 	case slices.ContainsFunc(answer.Proofs, func(proof []byte) bool { return v.noteClaim(p, proof) }):

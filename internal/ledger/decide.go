@@ -181,7 +181,7 @@ func (l *trees) sendCommits(p *presence, outcome *wire.Outcome) {
 	c.Committed, c.key = &c.room.state, p.key
 	c.Serial, c.Submitter, c.Id = t.Serial, t.Signers[0], t.Id
 	c.Holders, c.Sequences = appendNames(c.room.holders[:0], p.peers), c.room.sequences[:0]
-	c.Proof = p.commitProof()
+	c.Proof = l.commitProof(p)
 	p.Attempt.Nonce = c.Proof // Only a dry run has one, and the outcome has no other room for the proof.
 	l.announceCommit(p, c, outcome)
 }

@@ -111,6 +111,10 @@ func (l *trees) onDecision(root *peer, serial uint64, counted uint32, proof []by
 		return
 	}
 	counted = min(counted, p.Votes)
+	if p.InLine {
+		l.decideInLine(p, counted, proof)
+		return
+	}
 	if counted > 0 && l.has(rule.FatesRecorded) {
 		l.recordCommit(root, p.Tree, counted, proof)
 	}

@@ -20,6 +20,9 @@ type forest struct {
 	due int
 	// fences counts the trees that are fenced. Their root stays expelled for as long as there are any.
 	fences int
+	// inLine counts the commits that wait for their turns at a log. None of them can go while lineStands is set.
+	inLine     int
+	lineStands bool
 	// sent has the commits that the block has sent, in the order of their outcomes.
 	sent []sentCommit
 }
@@ -35,6 +38,9 @@ func (f *forest) add(p *presence) {
 	}
 	if p.Fenced {
 		f.fences++
+	}
+	if p.InLine {
+		f.inLine++
 	}
 	f.bySerial.Set(p.Tree.Serial, p)
 	p.previous = f.last
@@ -56,6 +62,10 @@ func (f *forest) remove(p *presence) {
 	if p.Fenced {
 		f.fences--
 	}
+	if p.InLine {
+		f.inLine--
+	}
+	f.lineStands = false
 	f.bySerial.Delete(p.Tree.Serial)
 	before, after := &f.first, &f.last
 	if p.previous != nil {

@@ -66,6 +66,7 @@ func (l *cuts) restartStreams() {
 // level comes after a block's deliveries and proposals.
 func (l *cuts) level() {
 	for _, p := range l.peers {
+		l.advanceLine(p)
 		if p.Restart != nil {
 			l.levellingWith(p).advance()
 		}

@@ -83,7 +83,7 @@ func (l *presences) join(p *presence) {
 	p.segments, p.peers, p.events = p.room.segments[:0], p.room.peers[:0], p.room.events[:0]
 	p.owner.Age = p.ownAge()
 	p.owner.Priority = cmp.Or(p.LentPriority, t.Priority)
-	p.owner.Private, p.owner.Votes, p.owner.JoinedMs = t.DryRun, p.Votes, p.JoinedMs
+	p.owner.Private, p.owner.Votes, p.owner.JoinedMs, p.owner.RootCuts = t.DryRun, p.Votes, p.JoinedMs, p.RootCuts
 	p.forest = l.forestOf(t.Root)
 	switch a := p.Attempt; {
 	case a == nil:

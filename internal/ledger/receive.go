@@ -163,11 +163,11 @@ func (l *strand) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 		p.ParkAtMs = p.JoinedMs + limits.CheckpointEveryMs
 		p.Recorded = l.has(rule.FatesRecorded)
 		l.ownTree(p, t)
+		if l.has(rule.CommitsDenied) {
+			p.RootCuts = l.streams[t.Root].Cuts
+		}
 		l.join(p)
 		p.need(p.forest.root)
-		if l.has(rule.CommitsDenied) {
-			p.RootCuts = p.forest.root.Cuts
-		}
 	}
 	l.noteGuess(p, call.Guessed)
 	if l.refuseGuess(p) {

@@ -144,7 +144,9 @@ func (l *settlements) endSettled(p *presence, commit bool, proof []byte) {
 		root.FreedMs = l.clock.ActiveMs
 	}
 	l.rememberSettlement(p, commit, proof, l.noteSettling())
-	l.leave(p, counted)
+	if !commit || !l.putInLine(p, proof) {
+		l.leave(p, counted)
+	}
 }
 
 func (p *presence) mayHaveCommitted() bool { return p.Votes > 0 && !p.Tree.DryRun }

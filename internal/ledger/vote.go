@@ -57,6 +57,7 @@ func (l *trees) report() {
 		default:
 			vote := &ledgerpb.Vote{Serial: p.Tree.Serial, Tally: p.Tally, Trace: p.Trace}
 			vote.UnjudgedDebit, vote.UnjudgedCredit, vote.Asks = p.UnjudgedDebit, p.UnjudgedCredit, p.asksSinceVote()
+			vote.Appends = l.has(rule.CommitsHavePlaces) && root.has(rule.CommitsHavePlaces) && slices.ContainsFunc(p.events, isEntry)
 			if l.has(rule.ProvableCommits) {
 				vote.Secret = l.random.Uint64()
 				p.Secrets = append(p.Secrets, vote.Secret)
@@ -125,6 +126,7 @@ func (l *trees) onVote(from *peer, vote *ledgerpb.Vote) {
 		attempt.Secrets[voter] = vote.Secret
 	}
 	p.Tally ^= vote.Tally
+	attempt.Appends = attempt.Appends || vote.Appends && l.has(rule.CommitsHavePlaces)
 	if p.Tree.DryRun && l.has(rule.HiddenNotJudged) {
 		p.noteUnjudged(from.Peer(), vote.UnjudgedDebit, vote.UnjudgedCredit)
 	}
@@ -147,7 +149,7 @@ func (p *presence) counted(peer int) uint32 {
 }
 
 // commitProof returns nil for a tree that began before format 4.
-func (p *presence) commitProof() []byte {
+func (l *trees) commitProof(p *presence) []byte {
 	if !p.Tree.Provable {
 		return nil
 	}
@@ -156,6 +158,10 @@ func (p *presence) commitProof() []byte {
 		if p.counted(i) > 0 {
 			names, secrets = append(names, other.Peer()), append(secrets, p.Attempt.Secrets[i])
 		}
+	}
+	if p.Attempt.Appends {
+		l.inTurn()
+		return request.PlacedCommitProof(names, secrets, l.chain.Commits)
 	}
 	return request.CommitProof(names, secrets)
 }

@@ -13,6 +13,8 @@ type Owner struct {
 	Account *Account
 	// Votes counts the votes that this ledger has cast for the tree.
 	Votes uint32
+	// RootCuts counts its root's cuts that this ledger had accepted when the tree came.
+	RootCuts uint32
 	// Private is for a dry run: it sees its own writes, but is in nobody's way, and waits in no queue.
 	Private bool
 	// JoinedMs is when the tree came to this ledger, by the active clock.

@@ -133,6 +133,6 @@ func (t *Table) capped(owner *Owner, e *entry, own *Hold, mode Mode) bool {
 	if r == Locks && rule.RootsTakeTurnsAtLogs.In(t.Format) {
 		return !owner.Account.fitsLock(t.Caps)
 	}
-	beginsTurn := (logTurns{t}).goesByTurns(e, mode) && e.appends[owner.Root] == 0
+	beginsTurn := (logTurns{t}).goesByTurns(e, mode) && e.appends[owner.decider()] == 0
 	return beginsTurn && !owner.Account.fitsLock(t.Caps) || !owner.Account.Fits(r, 1, t.Caps)
 }

@@ -96,7 +96,7 @@ type entry struct {
 	// The sums of the holders' lowest and highest running sums.
 	low, high int64
 	// appends counts a log's reservations by their roots, and appenders by their accounts.
-	appends   map[string]int32
+	appends   map[decider]int32
 	appenders map[appender]int32
 	// lines is nil if nobody waits.
 	lines       *lines

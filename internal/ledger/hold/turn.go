@@ -7,7 +7,8 @@ import (
 
 // Trees are serializable in the order of their decisions, and a log is numbered in the order in which this ledger applies them.
 // One root's commits come in the order in which it decided them, but two roots' commits can overtake each other. So appends go
-// together only if their trees have the same root, and the roots take turns at a log.
+// together only if their trees have the same root, and the roots take turns at a log. A root that has been cut counts as
+// another, since its new commits can overtake those that it has lost.
 //
 // Appends wait in one line, by age. When its first begins a turn, every other of the same root goes with it, however far back.
 // Later ones wait for the next turn if anybody is waiting. Serving the line strictly by age would give each turn only a tree or
@@ -16,9 +17,17 @@ import (
 // logTurns is the part of the table that gives out those turns.
 type logTurns struct{ *Table }
 
+// decider names the trees whose commits come in one sequence.
+type decider struct {
+	root string
+	cuts uint32
+}
+
+func (o *Owner) decider() decider { return decider{o.Root, o.RootCuts} }
+
 // appender names an account.
 type appender struct {
-	root  string
+	decider
 	payer Payer
 }
 
@@ -27,10 +36,10 @@ func (e *entry) countAppend(owner *Owner, change int32) {
 	if change == 0 || !numbered.IsHead(e.Key) {
 		return
 	}
-	turns := tally(&e.appends, owner.Root, change)
+	turns := tally(&e.appends, owner.decider(), change)
 	if a := owner.Account; a != nil {
 		a.quota.turns += turns
-		a.turns += tally(&e.appenders, appender{owner.Root, a.payer}, change)
+		a.turns += tally(&e.appenders, appender{owner.decider(), a.payer}, change)
 	}
 }
 
@@ -64,7 +73,7 @@ func (t *Table) WaitsForTurn(w *Waiter) bool { return logTurns{t}.goesByTurns(w.
 
 // outOfTurn reports whether another root has the turn, or an older tree is waiting for one.
 func (e *entry) outOfTurn(owner *Owner, own *Hold) bool {
-	return e.reserved > e.appends[owner.Root] || own == nil && e.lines != nil && e.lines.hasOlder(owner, Reserved)
+	return e.reserved > e.appends[owner.decider()] || own == nil && e.lines != nil && e.lines.hasOlder(owner, Reserved)
 }
 
 // shareTurn is for a tree that has just been given a new mode. If that begins a turn, it lets in its root's other waiters.
@@ -78,7 +87,7 @@ func (t logTurns) shareTurn(owner *Owner, e *entry, mode Mode) {
 	}
 	waiters.Ascend(func(w *Waiter) bool {
 		t.count(judgingWork)
-		if w.Owner.Root != owner.Root {
+		if w.Owner.decider() != owner.decider() {
 			return true
 		}
 		if t.lockedOut(w.Owner, e, w.Owner.find(e.Target), Reserved) { // So are those behind it, since a reader is in the way.

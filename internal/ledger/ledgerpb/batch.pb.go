@@ -892,7 +892,9 @@ type Vote struct {
 	UnjudgedDebit  bool `protobuf:"varint,10,opt,name=unjudged_debit,json=unjudgedDebit,proto3" json:"unjudged_debit,omitempty"`
 	UnjudgedCredit bool `protobuf:"varint,11,opt,name=unjudged_credit,json=unjudgedCredit,proto3" json:"unjudged_credit,omitempty"`
 	// From format 7 on: what those segments have asked of the sender's ports.
-	Asks          []*Ask `protobuf:"bytes,30,rep,name=asks,proto3" json:"asks,omitempty"`
+	Asks []*Ask `protobuf:"bytes,30,rep,name=asks,proto3" json:"asks,omitempty"`
+	// From format 8 on: the tree has appended to one of the sender's numbered logs, so the commit's proof must have its place.
+	Appends       bool `protobuf:"varint,480,opt,name=appends,proto3" json:"appends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,6 +976,13 @@ func (x *Vote) GetAsks() []*Ask {
 		return x.Asks
 	}
 	return nil
+}
+
+func (x *Vote) GetAppends() bool {
+	if x != nil {
+		return x.Appends
+	}
+	return false
 }
 
 // Ask is one try that a tree has placed through a port.
@@ -1276,7 +1285,7 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\tovertaken\x18B \x01(\bR\tovertaken\x12\x18\n" +
 	"\acrossed\x18C \x01(\bR\acrossed\x12\x18\n" +
 	"\aguessed\x18  \x01(\bR\aguessed\x12\x18\n" +
-	"\aunasked\x18F \x01(\tR\aunaskedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xdf\x01\n" +
+	"\aunasked\x18F \x01(\tR\aunaskedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xfa\x01\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x14\n" +
 	"\x05tally\x18\x02 \x01(\x06R\x05tally\x12\x14\n" +
@@ -1285,7 +1294,8 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x0eunjudged_debit\x18\n" +
 	" \x01(\bR\runjudgedDebit\x12'\n" +
 	"\x0funjudged_credit\x18\v \x01(\bR\x0eunjudgedCredit\x12+\n" +
-	"\x04asks\x18\x1e \x03(\v2\x17.calltree.ledger.v1.AskR\x04asks\"?\n" +
+	"\x04asks\x18\x1e \x03(\v2\x17.calltree.ledger.v1.AskR\x04asks\x12\x19\n" +
+	"\aappends\x18\xe0\x03 \x01(\bR\aappends\"?\n" +
 	"\x03Ask\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +

@@ -1448,7 +1448,9 @@ type Presence struct {
 	// What the tree has asked of this ledger's ports.
 	Asks []*Ask `protobuf:"bytes,73,rep,name=asks,proto3" json:"asks,omitempty"`
 	// As in a call.
-	Unasked       string `protobuf:"bytes,74,opt,name=unasked,proto3" json:"unasked,omitempty"`
+	Unasked string `protobuf:"bytes,74,opt,name=unasked,proto3" json:"unasked,omitempty"`
+	// From format 8 on: the held commit stands, and waits only for trees that may come before it in a numbered log.
+	InLine        bool `protobuf:"varint,480,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1770,6 +1772,13 @@ func (x *Presence) GetUnasked() string {
 	return ""
 }
 
+func (x *Presence) GetInLine() bool {
+	if x != nil {
+		return x.InLine
+	}
+	return false
+}
+
 type Attempt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Number     uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1811,7 +1820,9 @@ type Attempt struct {
 	// The orders that votes have named, as they go into the trace.
 	Orders []*wire.PlannedHold `protobuf:"bytes,70,rep,name=orders,proto3" json:"orders,omitempty"`
 	// From format 8 on: the line from which a firing was started.
-	TimerLine     string `protobuf:"bytes,460,opt,name=timer_line,json=timerLine,proto3" json:"timer_line,omitempty"`
+	TimerLine string `protobuf:"bytes,460,opt,name=timer_line,json=timerLine,proto3" json:"timer_line,omitempty"`
+	// From format 8 on: as in some vote.
+	Appends       bool `protobuf:"varint,480,opt,name=appends,proto3" json:"appends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2012,6 +2023,13 @@ func (x *Attempt) GetTimerLine() string {
 		return x.TimerLine
 	}
 	return ""
+}
+
+func (x *Attempt) GetAppends() bool {
+	if x != nil {
+		return x.Appends
+	}
+	return false
 }
 
 // Segment is a method that has not sent its result.
@@ -3710,7 +3728,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
 	"\apatient\x18\x04 \x01(\bR\apatient\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xb1\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xcb\n" +
 	"\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
@@ -3762,7 +3780,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"told_guess\x188 \x01(\bR\ttoldGuess\x12+\n" +
 	"\x04asks\x18I \x03(\v2\x17.calltree.ledger.v1.AskR\x04asks\x12\x18\n" +
-	"\aunasked\x18J \x01(\tR\aunasked\"\xd1\x05\n" +
+	"\aunasked\x18J \x01(\tR\aunasked\x12\x18\n" +
+	"\ain_line\x18\xe0\x03 \x01(\bR\x06inLine\"\xec\x05\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -3793,7 +3812,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x06firing\x18< \x01(\v2\x13.calltree.v1.FiringR\x06firing\x120\n" +
 	"\x06orders\x18F \x03(\v2\x18.calltree.v1.PlannedHoldR\x06orders\x12\x1e\n" +
 	"\n" +
-	"timer_line\x18\xcc\x03 \x01(\tR\ttimerLineJ\x04\b\x06\x10\a\"\x81\a\n" +
+	"timer_line\x18\xcc\x03 \x01(\tR\ttimerLine\x12\x19\n" +
+	"\aappends\x18\xe0\x03 \x01(\bR\aappendsJ\x04\b\x06\x10\a\"\x81\a\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +

@@ -37,7 +37,7 @@ var unsaved = strings.Fields(strings.Join([]string{
 	"ledger.ids.readPages",
 	// Hints for speed, and figures for operators.
 	"ledger.alarm ledger.strides ledger.lane.lastSteps ledger.segment.lane ledger.waves.threads ledger.waves.helpers",
-	"ledger.waves.trialCounts ledger.state.commits stream.Stream.LastRoundTripMs",
+	"ledger.waves.trialCounts ledger.forest.lineStands ledger.state.commits stream.Stream.LastRoundTripMs",
 }, " "))
 
 // unordered has the collections whose layout depends on their past. Only their sizes are compared.

@@ -76,6 +76,11 @@ func TestNothingRunsOrIsPaidTwiceAfterANewFounding(t *testing.T) {
 		"confirms that a cut had lost", "claims that operators have taken")
 }
 
+func TestLogsKeepOneOrderThroughCuts(t *testing.T) {
+	t.Parallel()
+	search(t, max(*seeds/10, 1), Hazards{Logs: true, Settlements: true}, "entries that two logs share")
+}
+
 func TestNoCutBringsARevokedDelegateBack(t *testing.T) {
 	t.Parallel()
 	search(t, max(*seeds/5, 1), Hazards{Delegates: true, Rivals: true},

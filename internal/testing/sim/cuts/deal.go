@@ -186,6 +186,9 @@ func (p program) Run(host contract.Host, args []byte) []byte {
 	if p.Ports && (deal+place)%2 == 0 {
 		host.(contract.Asker).Ask(fmt.Appendf(nil, "%s %s %s", own.name, host.Signers()[0], host.ID()))
 	}
+	if p.Logs {
+		appendRun(host, deal)
+	}
 	var t trace
 	hear := func(child int) { t.Heard = append(t.Heard, must(strconv.Unquote(string(host.Wait(child))))) }
 	for i, child := range own.children {

@@ -37,6 +37,8 @@ type Hazards struct {
 	Founding bool
 	// Delegates has a delegate sign every deal, and a thief keep the keys of those that are revoked.
 	Delegates bool
+	// Logs has each part of a deal append to a numbered log.
+	Logs bool
 }
 
 const (

@@ -105,6 +105,9 @@ func (w *world) judge() error {
 			}
 		}
 	}
+	if err := w.judgeLogs(states); err != nil {
+		return err
+	}
 	for _, d := range w.deals {
 		if w.Expiry { // Where records are gone, only the root's outcome names a ledger.
 			outcome := w.lookUp(d)
