@@ -18,3 +18,18 @@ rationed retries, and retries that wait for something outside the contract. A su
 | 50 undecided firings for each line past the contract's 2,000 | tried. One submitter's first 256 timers filled the shared line, and another's timer was 550 ms late in the test, until the peer was suspected. With 300 it was under 200 ms |
 
 A timer still waits if a crowd with its own submitter and method falls due at about the same time. Nothing tells them apart until they run.
+
+## What was measured
+
+`tools/faults/sound-timers-beside-missing-ledger.sh` has 250,000 timers that are due together and call a ledger that is stopped. Beside them, 89 sound timers of the same
+contract fall due over two minutes. A third have another submitter, a third another method, and a third only other arguments, of which the first is due 4 s after the crowd.
+The figures run from a timer's time to its commit. The ledger had four validators on four cores, of a 32-core machine whose load average was 75 to 85 in the runs in
+which it was read, so they are upper bounds. Two further runs ended before any timer was due, since setting the timers took longer than the script had been told to allow.
+
+| run | median, ms | worst, ms |
+| --- | --- | --- |
+| 1 | 85 | 346 |
+| 2 | 88 | 451 |
+| 3 | 103 | 335 |
+
+In the testers' scripts, the timer behind 30,000 refused ones was 56 ms late, and the one behind rationed timers 33 ms.

@@ -26,7 +26,7 @@ END
 printf 'def note(ctx):\n    pass\nmethod(note, called_by = ["cash/loans"])\n' >desk.star
 q devnet deploy cash loans.star
 q devnet deploy trade desk.star
-due=$(($(date +%s) + ${SETTING_S:-50}))
+due=$(($(date +%s) + ${SETTING_S:-70}))
 crowd() { q call cash/loans.crowd "{\"first\":$1,\"count\":$2,\"at\":${due}000}" --as "$3"; }
 sound() { q call cash/loans.sound "{\"kind\":\"$1\",\"method\":\"$2\",\"first\":$3,\"at\":${due}000}" --as "$4"; }
 for first in $(seq 0 1000 248000); do crowd "$first" 1000 bank; done
