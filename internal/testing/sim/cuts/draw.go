@@ -21,7 +21,7 @@ var subjectNames = []string{"x", "y", rogue}
 // scripted are the kinds that operators make only for a purpose, elsewhere in this package. A cut names its own validators.
 var scripted = []protoreflect.Name{
 	"rotation", "successors", "peer", "settlement", "fence", "cut", "reconciled", "upgrade", "reopening", "trust",
-	"port_repair", "held_timers",
+	"port_repair", "held_timers", "timer_verdict",
 }
 
 const (
