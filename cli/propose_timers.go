@@ -21,7 +21,7 @@ func (app App) proposeTimers() *cobra.Command {
 		func(proposal *wire.Proposal, _ []string, now standing) error {
 			own := proto.CloneOf(verdict)
 			if catchUp {
-				own.ReachedMs = min(now.TimeMs, time.Now().UnixMilli())
+				own.ReachedMs = time.Now().UnixMilli() // The ledger goes no further than its own time.
 			}
 			if own.SizeVT() > 0 {
 				return proposeVerdict(proposal, own, now)
@@ -54,10 +54,15 @@ func proposeVerdict(proposal *wire.Proposal, verdict *wire.TimerVerdict, now sta
 	if !rule.TimersKeepPlaces.In(now.Format) {
 		return fmt.Errorf("%s must first switch to format %d", now.Ledger, rule.TimersKeepPlaces)
 	}
-	if err := request.FlawOfVerdict(now.Cut, verdict).Err(); err != nil {
+	// What validators agree on has no height. One's word will do, since the ledger judges the verdict itself.
+	witness, _, err := now.session.inspect(now.ctx, now.Ledger)
+	if err != nil {
+		return err
+	}
+	if err := request.FlawOfVerdict(witness.Cut, verdict).Err(); err != nil {
 		return usageError("%v", err)
 	}
-	verdict.Height, proposal.Change = now.Height, &wire.Proposal_TimerVerdict{TimerVerdict: verdict}
+	verdict.Height, proposal.Change = witness.Height, &wire.Proposal_TimerVerdict{TimerVerdict: verdict}
 	return nil
 }
 

@@ -25,5 +25,5 @@ alone on its thread, and scans for lost firings.
 **What is left.** A repeated *firing* that sets several timers in another order is caught only if those timers left the ledger themselves. It is not
 caught if they only set further timers that did.
 
-**Tests.** `timer_doubt_test.go` in `internal/ledger`. It replaces `TestATimerThatIsSetAgainUnderAnotherNameFiresOnce`, whose three renamed timers
+**Tests.** `tools/faults/reordered-timers-collect-twice.sh`, and `timer_doubt_test.go` in `internal/ledger`. That replaces `TestATimerThatIsSetAgainUnderAnotherNameFiresOnce`, whose three renamed timers
 cannot be told from reordered ones.
