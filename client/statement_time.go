@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -56,6 +59,9 @@ func (s *statement) locateTime(ctx context.Context, at time.Time) (Moment, error
 				timeOf(back.from).Format(time.RFC3339Nano), timeOf(back.to).Format(time.RFC3339Nano), back.from.Height))
 		}
 	}
+	if err := s.checkPrunedSetbacks(ctx, at, timeMs); err != nil {
+		return Moment{}, err
+	}
 	headers, err := s.firstAt(ctx, present, timeMs)
 	if err != nil {
 		return Moment{}, err
@@ -67,6 +73,26 @@ func (s *statement) locateTime(ctx context.Context, at time.Time) (Moment, error
 		moment.Time = timeOf(headers[0])
 	}
 	return moment, nil
+}
+
+// checkPrunedSetbacks refuses a time that the clock may have passed in blocks that have been pruned, and been set back from.
+func (s *statement) checkPrunedSetbacks(ctx context.Context, at time.Time, timeMs int64) error {
+	present := s.answer.Header()
+	if present.Setbacks == uint64(len(s.setbacks)) || !rule.SetbacksRemembered.In(present.Format()) {
+		return nil
+	}
+	answer, err := s.client.query(ctx, s.ledger, s.signer, &wire.Query{Head: s.key, Format: limits.Format})
+	if err != nil {
+		return err
+	}
+	times, kept := answer.GetAnswer().SetBackFromMs, len(s.setbacks)+int(answer.Header().Setbacks-present.Setbacks)
+	if pruned := times[:max(len(times)-kept, 0)]; len(pruned) > 0 && timeMs <= slices.Max(pruned) {
+		const twice = "the ledger's clock may have passed %s twice, since it was set back from %s in blocks that have been pruned. " +
+			"Give a cursor or a height, such as the closing cursor of the last statement"
+		return rejected(contract.Invalid, s.ledger, fmt.Errorf(twice, at.UTC().Format(time.RFC3339Nano),
+			time.UnixMilli(slices.Max(pruned)).UTC().Format(time.RFC3339Nano)))
+	}
+	return nil
 }
 
 // setback is two neighbouring blocks, between which the ledger's clock has gone back.

@@ -76,3 +76,35 @@ func locateEachTime(t *testing.T, kept int64) {
 		t.Error("no time has been passed twice")
 	}
 }
+
+func TestATimeThatWasPassedInPrunedBlocksTooIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBankOn(newScriptOn(t, listenInMemory), 64<<10)
+		credit := func(leapMs int64, times int) time.Time {
+			b.nowMs += leapMs
+			for range times {
+				b.credit("bob", 1)
+			}
+			return b.changes[len(b.changes)-1].Time
+		}
+		credit(0, 3)
+		credit(3_600_000, 3)
+		credit(-3_600_000, 3)
+		setBackBy := b.changes[len(b.changes)-1].Height
+		credit(0, 300)
+		twice := credit(0, 3)
+		once := credit(3_600_000, 3)
+		credit(0, 3)
+		if oldest, _ := b.archive.Span(); oldest <= setBackBy {
+			t.Fatal("the history begins at", oldest)
+		}
+		c := b.client()
+		_, _, err := statement(t.Context(), c, client.Period{From: client.Bound{Time: twice}})
+		if codeOf(err) != "invalid" || !strings.Contains(err.Error(), "twice") {
+			t.Error("a statement from a time that was passed twice gives", err)
+		}
+		if _, _, err := statement(t.Context(), c, client.Period{From: client.Bound{Time: once}}); err != nil {
+			t.Error("a statement from a later time gives", err)
+		}
+	})
+}

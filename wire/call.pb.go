@@ -1327,9 +1327,11 @@ type Answer struct {
 	// With a page, if the listing's prefix began with #timer/. From format 7.
 	Timers *TimerPage `protobuf:"bytes,60,opt,name=timers,proto3" json:"timers,omitempty"`
 	// A page of a port's orders, as package port encodes it. Outside systems rely on this field's number.
-	Orders        []byte        `protobuf:"bytes,30,opt,name=orders,proto3" json:"orders,omitempty"`
-	Port          *PortReply    `protobuf:"bytes,31,opt,name=port,proto3" json:"port,omitempty"`
-	Delegates     *DelegatePage `protobuf:"bytes,50,opt,name=delegates,proto3" json:"delegates,omitempty"`
+	Orders    []byte        `protobuf:"bytes,30,opt,name=orders,proto3" json:"orders,omitempty"`
+	Port      *PortReply    `protobuf:"bytes,31,opt,name=port,proto3" json:"port,omitempty"`
+	Delegates *DelegatePage `protobuf:"bytes,50,opt,name=delegates,proto3" json:"delegates,omitempty"`
+	// With a head, the times from which the ledger's clock has been set back since format 8, oldest first.
+	SetBackFromMs []int64 `protobuf:"varint,530,rep,packed,name=set_back_from_ms,json=setBackFromMs,proto3" json:"set_back_from_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1437,6 +1439,13 @@ func (x *Answer) GetPort() *PortReply {
 func (x *Answer) GetDelegates() *DelegatePage {
 	if x != nil {
 		return x.Delegates
+	}
+	return nil
+}
+
+func (x *Answer) GetSetBackFromMs() []int64 {
+	if x != nil {
+		return x.SetBackFromMs
 	}
 	return nil
 }
@@ -1814,7 +1823,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\bcontract\x18\x04 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x18\n" +
-	"\aparties\x18\a \x03(\tR\aparties\"\xe4\x03\n" +
+	"\aparties\x18\a \x03(\tR\aparties\"\x8e\x04\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12(\n" +
 	"\x05fault\x18\x02 \x01(\v2\x12.calltree.v1.FaultR\x05fault\x12*\n" +
@@ -1826,7 +1835,8 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\x06timers\x18< \x01(\v2\x16.calltree.v1.TimerPageR\x06timers\x12\x16\n" +
 	"\x06orders\x18\x1e \x01(\fR\x06orders\x12*\n" +
 	"\x04port\x18\x1f \x01(\v2\x16.calltree.v1.PortReplyR\x04port\x127\n" +
-	"\tdelegates\x182 \x01(\v2\x19.calltree.v1.DelegatePageR\tdelegatesJ\x06\b\xcc\x03\x10\xcd\x03\"E\n" +
+	"\tdelegates\x182 \x01(\v2\x19.calltree.v1.DelegatePageR\tdelegates\x12(\n" +
+	"\x10set_back_from_ms\x18\x92\x04 \x03(\x03R\rsetBackFromMsJ\x06\b\xcc\x03\x10\xcd\x03\"E\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12(\n" +
 	"\x05fault\x18\x02 \x01(\v2\x12.calltree.v1.FaultR\x05fault\"N\n" +

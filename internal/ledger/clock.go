@@ -80,6 +80,7 @@ func (l *timers) seatsFarBehind() (seats int) {
 func (l *timers) setBack(now int64) {
 	c, a := l.clock, agenda{l.state}
 	fromMs := a.nowMs()
+	l.noteSetback(c.TimeMs)
 	l.setTime(now)
 	a.requeueAhead(fromMs)
 	c.Setbacks++

@@ -16,14 +16,14 @@ func askersFormat(query *request.Query) uint32 {
 	return max(query.Format, uint32(rule.AnswersFitAskers)-1)
 }
 
-// fitTo leaves out of an answer what its asker cannot read. Only those about ports and drafts have gained fields.
+// fitTo leaves out of an answer what its asker cannot read. Only those about ports and drafts, and heads, have gained fields.
 func (l *shared) fitTo(query *request.Query, answer *wire.Answer) *wire.Answer {
 	if l.has(rule.PairsHidden) && query.Format == 0 && len(l.delegates[query.Signer]) == 0 {
 		for n, draft := range answer.Inbox.GetDrafts() {
 			hidePairs(draft, query.Signer, request.Over(answer.Outcomes[n]))
 		}
 	}
-	if answer.Port == nil || !l.has(rule.AnswersFitAskers) {
+	if answer.Port == nil && answer.SetBackFromMs == nil || !l.has(rule.AnswersFitAskers) {
 		return answer
 	}
 	return released.Without(askersFormat(query), answer)

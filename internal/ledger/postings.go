@@ -199,5 +199,5 @@ func (l *queries) readHead(member, key string) *wire.Answer {
 	return &wire.Answer{Head: &wire.BalanceHead{
 		Member: member, Key: key, Balance: uint64(value.Amount()),
 		Postings: linked.count, Earlier: linked.heights, KeptFrom: l.chain.PostingsFrom,
-	}}
+	}, SetBackFromMs: l.setBackFrom()}
 }

@@ -15,7 +15,11 @@ The last passing is right then, but after clocks that were behind it moves times
 **Cost.** Nothing, on a ledger that has had no setback. Otherwise a statement with a time makes about 30 more requests for each setback in a year's history.
 Times between the two ends of a setback cannot be used while its blocks are kept.
 
-**What is left.** A setback whose blocks have been pruned cannot be seen. It matters only to two statements of which the first was taken before the setback, and the second after
+**Pruned setbacks.** Headers cannot show a setback whose blocks have been pruned. So from format 8 (`SetbacksRemembered`) the ledger keeps the times from which
+it was set back. A client that finds fewer setbacks than the header counts asks for those, in one more query, and refuses any time up to the latest that it cannot see.
+`TestATimeThatWasPassedInPrunedBlocksTooIsRefused` shows that.
+
+**What is left.** A pruned setback from before format 8 cannot be seen. It matters only to two statements of which the first was taken before the setback, and the second after
 its blocks were pruned, while those of the second passing are still kept.
 
 **Tests.** `TestATimeIsOnePlaceOrIsRefusedHoweverTheClocksHaveGone`, and `sdk/typescript/test/setbacks.test.ts`.

@@ -9,7 +9,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// The ledger fits a port's reply to its asker. Anybody's program may read the rest, and would refuse a later field.
+// The ledger fits a port's reply, and its list of setbacks, to its asker. Anybody's program may read the rest, and would refuse a later field.
 func TestOnlyAnswersHaveGainedCertifiedFieldsSinceFormat7(t *testing.T) {
 	seen := map[*growth]bool{nil: true}
 	var walk func(*growth)
@@ -19,7 +19,8 @@ func TestOnlyAnswersHaveGainedCertifiedFieldsSinceFormat7(t *testing.T) {
 		}
 		seen[g] = true
 		for number, inner := range g.fields {
-			require.NotNil(t, inner, "programs of format 7 would refuse %s", g.message.Fields().ByNumber(number).FullName())
+			name := g.message.Fields().ByNumber(number).FullName()
+			require.True(t, inner != nil || name == "calltree.v1.Answer.set_back_from_ms", "programs of format 7 would refuse %s", name)
 			walk(inner)
 		}
 	}

@@ -34,6 +34,7 @@ export interface Questions {
   keys?: string[];
   calls?: { submitter: string; id: string }[];
   head?: string;
+  /** Only a ledger in format 8 or later takes this. */
   format?: number;
   list?: { prefix: string; cursor: Uint8Array; limit: number };
   port?: MessageInitShape<typeof PortQuerySchema>;

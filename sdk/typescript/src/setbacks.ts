@@ -30,3 +30,9 @@ export async function keptSetbacks(present: Stamp, headerAt: (height: bigint) =>
   }
   return [];
 }
+
+/** The latest time from which the clock was set back in blocks that have been pruned, given all such times and how many are kept. */
+export function prunedPeak(setBackFromMs: bigint[], kept: number): bigint | undefined {
+  const pruned = setBackFromMs.slice(0, Math.max(setBackFromMs.length - kept, 0));
+  return pruned.length > 0 ? pruned.reduce((a, b) => (a > b ? a : b)) : undefined;
+}

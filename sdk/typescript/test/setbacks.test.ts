@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { StatementOptions } from "../src/index.js";
-import { keptSetbacks } from "../src/setbacks.js";
+import { keptSetbacks, prunedPeak } from "../src/setbacks.js";
 import { Pruned } from "../src/sources.js";
 import { collect, Devnet, inRepository } from "./devnet.js";
 
@@ -18,6 +18,11 @@ test("every setback in the kept history is found", async () => {
     (await keptSetbacks(await headerAt(100n), headerAt)).map(({ from }) => from.height),
     backAfter.slice(1),
   );
+});
+
+test("only the setbacks whose blocks are gone count towards the peak", () => {
+  const peaks = [0, 1, 2, 3, 4].map((kept) => prunedPeak([5n, 3n, 9n], kept));
+  assert.deepEqual(peaks, [9n, 5n, 5n, undefined, undefined]);
 });
 
 test("a statement's time must have been passed, and only once", async (t) => {
