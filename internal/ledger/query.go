@@ -204,7 +204,7 @@ func (l *queries) readAll(who asker, r *pendingRequest) *wire.Answer {
 	}
 	for _, call := range query.Calls {
 		outcome := l.status(query.Signer, call)
-		if outcome.Status != wire.Status_STATUS_UNKNOWN && !who.SeesCall(outcome.Method) { // To say "unknown" would be false.
+		if outcome.Status != wire.Status_STATUS_UNKNOWN && !l.seesStatus(who, call, outcome) { // To say "unknown" would be false.
 			return &wire.Answer{Fault: l.outOfScope(who, "the call with the id "+call.Id)}
 		}
 		answer.Outcomes = append(answer.Outcomes, outcome)

@@ -15,10 +15,12 @@ import (
 
 // A stub is all that is left of an old id. Its key is a hash of the submitter and the id, and its value is
 //
-//	salt, tag, status, height, attempt, co-signers
+//	salt, tag, status, height, attempt, method, co-signers
 //
 // The tag is a short hash of the intent. A submitter who found two intents with one tag would get a certified commit for
 // a call that never ran, so the tag is salted, and the salt is drawn only after the first intent is fixed.
+//
+// The method (stub_scope.go) is there only if the status has the bit withMethod.
 //
 // The rest are varints. Co-signers are the differences between their numbers in rising order, so all fifteen fit on a
 // ledger that has numbered 127 members. One that does not fit loses sight of the old id, and nobody gains it.
@@ -28,6 +30,7 @@ const (
 	stubHashBytes = 15
 	stubSaltBytes = 4
 	stubTagBytes  = 10
+	withMethod    = 64
 )
 
 type stub struct {
@@ -35,6 +38,7 @@ type stub struct {
 	status    wire.Status
 	height    uint64
 	attempt   uint32
+	method    []byte
 	cosigners []uint64
 }
 
@@ -56,9 +60,14 @@ func (l *ids) writeStub(outcome *wire.Outcome) {
 	key := stubKey(outcome.Signers[0], outcome.Id)
 	salt := binary.BigEndian.AppendUint64(nil, l.random.Uint64())[:stubSaltBytes]
 	value := slices.Concat(salt, intentTag(salt, outcome.Height, outcome.Intent))
-	for _, field := range []uint64{uint64(outcome.Status), outcome.Height, uint64(outcome.Attempt)} {
+	status, method := uint64(outcome.Status), []byte(nil)
+	if l.has(rule.OldIDsKeepScopes) && outcome.Method != "" && outcome.Method != l.name+"/"+request.MarkMethod {
+		status, method = status|withMethod, methodTag(salt, outcome.Method)
+	}
+	for _, field := range []uint64{status, outcome.Height, uint64(outcome.Attempt)} {
 		value = binary.AppendUvarint(value, field)
 	}
+	value = append(value, method...)
 	var last uint64
 	for _, number := range l.numberCosigners(request.Audience(outcome)[1:]) {
 		longer := binary.AppendUvarint(value, number-last)
@@ -110,6 +119,9 @@ func decodeStub(value []byte) *stub {
 		return number
 	}
 	s.status, s.height, s.attempt = wire.Status(next()), next(), uint32(next())
+	if s.status&withMethod != 0 {
+		s.status, s.method, rest = s.status&^withMethod, rest[:methodTagBytes], rest[methodTagBytes:]
+	}
 	for number := uint64(0); len(rest) > 0; {
 		number += next()
 		s.cosigners = append(s.cosigners, number)
