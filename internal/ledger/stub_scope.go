@@ -11,7 +11,8 @@ import (
 )
 
 // A stub has no room for its call's method, by which a delegate's sight of the call is judged. It keeps two bytes of a hash of
-// the contract and two of the method. One scope in 65,536 therefore shows the status of a call of its member's that is outside it.
+// the contract and two of the method. One scope in 65,536 therefore shows the status of a call of its member's that is
+// outside it.
 
 const methodTagBytes = 4
 

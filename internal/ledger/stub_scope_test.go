@@ -10,7 +10,7 @@ import (
 
 func TestTheSameDelegatesSeeACallOnceItsIDIsOld(t *testing.T) {
 	ids := newIDWorld(t)
-	w := office{cutWorld{ids.world}}
+	w := office{cutWorld(ids)}
 	calling := func(method string) *wire.Delegate {
 		return &wire.Delegate{Methods: []string{method}, ExpiresMs: teller().ExpiresMs}
 	}

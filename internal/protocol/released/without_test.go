@@ -9,7 +9,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// The ledger fits a port's reply, and its list of setbacks, to its asker. Anybody's program may read the rest, and would refuse a later field.
+// The ledger fits a port's reply, and its list of setbacks, to its asker. Anybody's program may read the rest, and would refuse
+// a later field.
 func TestOnlyAnswersHaveGainedCertifiedFieldsSinceFormat7(t *testing.T) {
 	seen := map[*growth]bool{nil: true}
 	var walk func(*growth)
