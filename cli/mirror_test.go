@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -130,7 +131,12 @@ func TestOutsideAMirrorTakesAnyValueAndFollowsTheRules(t *testing.T) {
 	const want = `"home/notes/d\x00"="x" home/notes/a=7 home/notes/b="\"\\u0000\"" home/notes/c';--="😀"`
 	b.await(fmt.Sprintf(listed, "alice"), want)
 	b.await(fmt.Sprintf(listed, "bob"), "none")
+	listing := u.run("list home/ --as alice --json").stdout
 	deploy("bob")
+	cursor := regexp.MustCompile(`"cursor":"([^"]+)"`).FindStringSubmatch(listing)[1]
+	if changes := u.run("changes home --as alice --json --from %s", cursor).stdout; !strings.Contains(changes, "rules_changed") {
+		t.Errorf("the changes since a listing say nothing of the upgrade: %s", changes)
+	}
 	b.await(fmt.Sprintf(listed, "bob"), want)
 	b.await(fmt.Sprintf(listed, "alice"), "none")
 

@@ -43,6 +43,7 @@ func (l *books) logWrite(key string, before, after hold.Value, logHead bool) {
 // emitChangeLog comes once the block's batches are sealed. A ledger of format 6 gathers its log and drops it, so that the block
 // which switches, and whose header has the new format, has one too.
 func (l *books) emitChangeLog() {
+	l.logRights()
 	for _, p := range l.peers {
 		if p.Used() || p.Received > 0 || p.Expelled {
 			l.changes.Stream(&wire.StreamCount{

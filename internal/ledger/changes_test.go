@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/changelog"
 	"harbourline.example/calltree/internal/ledger/hold"
@@ -109,5 +111,26 @@ func TestALogGivesASettledCommitNoBatchThatCameInItsBlock(t *testing.T) {
 	pieces := must(changelog.Read(leaves)).Pieces
 	if len(pieces) == 0 || pieces[0].Deal.GetBatch() != 1 {
 		t.Errorf("the block has logged %v\n%q", pieces, w.log)
+	}
+}
+
+func TestALogSaysWhoseRightsItsBlockHasChanged(t *testing.T) {
+	w := newCutWorld(t, nil)
+	alice := proto.CloneOf(w.ledger("a").View().Members["alice"])
+	alice.Auditor = true
+	w.enactAtA(builtInVersion(2, 0), &wire.Proposal{Change: &wire.Proposal_Member{Member: alice}})
+	w.sell("c")
+	var named []string
+	for _, block := range w.executed {
+		var leaves [][]byte
+		for _, leaf := range block.result.Leaves {
+			leaves = append(leaves, leaf.Bytes)
+		}
+		for _, piece := range must(changelog.Read(leaves)).Pieces {
+			named = append(named, piece.Rights...)
+		}
+	}
+	if want := []string{changelog.Everybody, "alice"}; !slices.Equal(named, want) {
+		t.Errorf("the logs name %q, and should name %q", named, want)
 	}
 }

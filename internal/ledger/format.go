@@ -50,6 +50,7 @@ func (l *peering) PeersWithout(r rule.Rule) (names []string) {
 // followFormat raises the format if a block shows that it is time to, and returns what is to be executed. A payload of
 // any other format than the ledger's is foreign, and runs as an empty one.
 func (l *Ledger) followFormat(block *Block) (_ *Block, foreign bool) {
+	l.noteRights()
 	if block.Format > l.version && block.Vouched(l.charter.Validators) {
 		l.raiseFormat(block.Format)
 		l.askAgain()

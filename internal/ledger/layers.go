@@ -99,6 +99,8 @@ type books struct {
 	*state
 	postings *postings
 	changes  *changelog.Writer
+	// rightsBefore are those with which the present block began.
+	rightsBefore rights
 }
 
 // catalogue has the contracts' versions, and asks their rules.

@@ -72,6 +72,14 @@ test("a follower resumes from a cursor, learns of new rules, and gets blocks tha
   assert.deepEqual(new Map(written), new Map(calls.map((_, n) => [`note-${n}`, { text }])));
 });
 
+test("the changes from a listing's cursor tell of new rules, and those from the beginning do not", async () => {
+  const from = (await collect(client.list(alice, "home/accounts/"))).at(-1)?.at.cursor;
+  await deploy("accounts");
+  const reasons = async (options: { from?: string }) =>
+    (await collect(client.changes(alice, "home", options))).flatMap(({ listAgain }) => listAgain ?? []);
+  assert.deepEqual([await reasons({ from }), await reasons({})], [["rules_changed"], []]);
+});
+
 test("a cursor of another history is refused", async () => {
   const from = (await now(bob))?.replace(/\.[0-9a-f]{16}/, ".0123456789abcdef");
   await assert.rejects(collect(client.changes(bob, "home", { from })), { kind: "rejected", code: "foreign_cursor" });
