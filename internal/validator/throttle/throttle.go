@@ -50,6 +50,10 @@ const (
 	settledAfter = 3 * time.Second
 	briskTree    = 500 * time.Millisecond
 
+	// Clients are believed to have kept back at most mostKept times the limit in a period. That is already an overload, and
+	// a wilder figure would make the demand seem unmet for long afterwards.
+	mostKept = 16
+
 	// Calls come and go a block at a time, so they are counted by a peak that fades by this much each period.
 	peakFade = 0.9
 )
@@ -117,6 +121,7 @@ func (t *Throttle) Pressure(now time.Time) Pressure {
 // this one has no clients, or theirs are late too.
 func (t *Throttle) Hear(now time.Time, other Pressure) {
 	switch alone := now.Sub(t.askedAt) >= Period; {
+	case t.running() <= idleCalls: // A root that holds calls back has many under way, and every validator sees those.
 	case other.Overloaded && (alone || t.all.waited >= limits.QueueFor):
 		t.all.hold(now, limits.QueueFor)
 		t.all.unknownAt = now
@@ -203,7 +208,9 @@ func (t *Throttle) Report(now time.Time, backlog Backlog) {
 		t.filledAt[backlog.Submitter] = now
 	}
 	if now.Sub(t.filledAt[backlog.Submitter]) < 2*steady {
-		t.askedAt, t.heldAt, t.hungryAt[backlog.Submitter], t.kept = now, now, now, t.kept+backlog.Kept
+		most := mostKept * t.Limit()
+		t.askedAt, t.heldAt, t.hungryAt[backlog.Submitter] = now, now, now
+		t.kept = min(max(t.kept+backlog.Kept, -most), most)
 		t.all.hold(now, backlog.Waited)
 	}
 }
