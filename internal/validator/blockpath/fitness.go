@@ -124,7 +124,7 @@ func (f *fitness) followBlock(b Block) {
 		return
 	}
 	f.gauges[slowExecution].add(f.now.Sub(b.Began))
-	f.overtaken.add(min(b.Overtaken, spell/2))
+	f.overtaken.add(min(unexplained(b), spell/2))
 	if f.wakeAt.IsZero() {
 		// The naps vary, so that they cannot fall into step with a quota's period.
 		const lengths, stride = 16, 7

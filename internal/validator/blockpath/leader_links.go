@@ -1,6 +1,7 @@
 package blockpath
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,14 @@ type leaderLinks struct {
 type holdUp struct {
 	by time.Duration
 	at time.Time
+}
+
+// unexplained is how much later a proposal came than its own size explains. The quorum is sent its copies first, so the last seats
+// wait for all six, which takes a while on the slowest uplink that is allowed. leastOvertaking covers a proposal of one turn.
+func unexplained(b Block) time.Duration {
+	const turnBytes = 16 << 10
+	sending := time.Duration(max(cmp.Or(b.Packed, len(b.Payload))-turnBytes, 0)) * perLargeByte / 2
+	return max(b.Overtaken-sending, 0)
 }
 
 // tellLeader ends a spell. A delay counts once it has shown in two of the last few. One stall of the leader's can spoil a spell,
