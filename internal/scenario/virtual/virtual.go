@@ -32,6 +32,8 @@ type Options struct {
 	Silent string
 	// StepDown has the ledgers whose leaders are told to step down, half way through the workload.
 	StepDown []string
+	// Narrow, if it is set, is a time in which the machines' uplinks are slow. Clients then give up calls that are kept waiting.
+	Narrow *Narrow
 	// Idle is how long the ledgers run before the workload begins.
 	Idle time.Duration
 	// Unit is how long a machine takes to notice something. Executing a block takes six units, and a sync ten.
@@ -41,12 +43,20 @@ type Options struct {
 	Story  io.Writer
 }
 
+// Narrow says when in a workload each machine, which has one seat of every ledger, can send only so many Mbit/s.
+type Narrow struct {
+	From, Lasts time.Duration
+	Mbit        int
+}
+
 // Report has a run's figures, with a deal's latency counted up to three moments.
 type Report struct {
 	// Saved is the decision, Applied the last participant's word, and Stated the root's own word that all have applied.
 	Saved, Applied, Stated *figures.Figures
 	// Leaders says who led each ledger in the end.
 	Leaders []string
+	// Tally counts the changes of leader, the complaints and much else.
+	Tally map[string]int
 	// BlocksPerS is the mean over the ledgers.
 	BlocksPerS float64
 }
@@ -89,6 +99,14 @@ func Run(w *workload.Workload, options Options) (*Report, error) {
 	end := r.Idle + workload.Milliseconds(w.EndMs)
 	if r.Silent != "" {
 		r.After(min(r.Idle, time.Second), func() { r.fleet.Outage(r.Silent, end+drainTime) })
+	}
+	if n := r.Narrow; n != nil {
+		r.After(r.Idle+n.From, func() { r.fleet.Narrow(n.Mbit, n.Lasts) })
+		r.fleet.GivesUp = func(id string) {
+			if c := r.open[id]; c != nil {
+				r.end(c, history.Refused)
+			}
+		}
 	}
 	for _, name := range r.StepDown {
 		r.After((r.Idle+end)/2, func() { r.fleet.StepDown(name) })
@@ -265,6 +283,7 @@ func (r *run) report(w *workload.Workload) *Report {
 		Saved:      until(func(c *call) float64 { return c.savedMs }),
 		Applied:    until(func(c *call) float64 { return c.appliedMs }),
 		Stated:     until(func(c *call) float64 { return c.statedMs }),
+		Tally:      r.fleet.Tally,
 		BlocksPerS: float64(r.blocks) / (r.Now() - r.Idle).Seconds() / float64(len(w.Genesis.Ledgers())),
 	}
 	for _, name := range w.Genesis.Ledgers() {

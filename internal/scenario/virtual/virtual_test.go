@@ -72,7 +72,7 @@ func measure(t *testing.T, options Options) *Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	mix.Rate, mix.Duration, mix.Seed, mix.Accounts = *rate, *duration, *seed, 200
+	mix.Rate, mix.Duration, mix.Seed, mix.Accounts = *rate, *duration, *seed, max(200, 2*int(*rate))
 	w, err := mix.Generate()
 	if err != nil {
 		t.Fatal(err)

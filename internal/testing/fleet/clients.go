@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -68,7 +69,7 @@ func (f *Fleet) Submit(name string, requests *wire.Payload) {
 	}
 }
 
-func (g *group) submit(e *errand) {
+func (g *group) submit(errands ...*errand) {
 	m := pick(g.Fleet, g.seated()...)
 	for !m.honest() {
 		m = pick(g.Fleet, g.seated()...)
@@ -76,14 +77,23 @@ func (g *group) submit(e *errand) {
 	if g.Client != nil && g.followed().outages == 0 {
 		m = g.followed()
 	}
-	if r := m.replica; r != nil && r.admits(e) {
-		r.threads.start(func() {
-			if r.driver.Submit([]pool.Request{e.Request}, true)[0] {
-				e.holder = r
-				g.noteOffered(e.Raw)
-			}
-		})
+	r := m.replica
+	errands = slices.DeleteFunc(errands, func(e *errand) bool { return r == nil || !r.admits(e) })
+	if len(errands) == 0 {
+		return
 	}
+	r.threads.start(func() {
+		requests := make([]pool.Request, len(errands))
+		for i, e := range errands {
+			requests[i] = e.Request
+		}
+		for i, taken := range r.driver.Submit(requests, true) {
+			if taken {
+				errands[i].holder = r
+				g.noteOffered(errands[i].Raw)
+			}
+		}
+	})
 }
 
 // admits stands for the API, which judges the approvals of a decree by the validators that it knows.
@@ -107,11 +117,25 @@ func (e *errand) denied(view *ledger.View) bool {
 }
 
 func (g *group) resubmit() {
-	g.requests = slices.DeleteFunc(g.requests, func(e *errand) bool { return e.denied(g.tip().View) })
+	g.requests = slices.DeleteFunc(g.requests, func(e *errand) bool {
+		if g.GivesUp != nil && e.call != nil && e.holder == nil && g.Now()-e.since > limits.QueueFor {
+			g.GivesUp(e.call.Id)
+			return true
+		}
+		return e.denied(g.tip().View)
+	})
+	var crowd []*errand
 	for _, e := range g.requests {
-		if e.holder == nil || !e.holder.running() || e.holder.outages > 0 || e.holder.driver.Seat() < 0 {
+		switch {
+		case e.holder != nil && e.holder.running() && e.holder.outages == 0 && e.holder.driver.Seat() >= 0:
+		case g.GivesUp != nil: // There may be tens of thousands.
+			crowd = append(crowd, e)
+		default:
 			g.submit(e)
 		}
+	}
+	if len(crowd) > 0 {
+		g.submit(crowd...)
 	}
 }
 
@@ -120,10 +144,7 @@ func (g *group) noteOrdered(block *ledger.Block, result *ledger.Result) {
 		g.Tally["skipped blocks"]++
 		return
 	}
-	ordered := func(raw []byte) {
-		g.ordered[string(raw)] = true
-		g.requests = slices.DeleteFunc(g.requests, func(e *errand) bool { return bytes.Equal(e.Raw, raw) })
-	}
+	ordered := func(raw []byte) { g.ordered[string(raw)] = true }
 	for _, call := range block.Calls {
 		ordered(call.Raw)
 	}
@@ -133,4 +154,5 @@ func (g *group) noteOrdered(block *ledger.Block, result *ledger.Result) {
 	for _, decree := range block.Decrees {
 		ordered(decree.Raw)
 	}
+	g.requests = slices.DeleteFunc(g.requests, func(e *errand) bool { return g.ordered[string(e.Raw)] })
 }

@@ -63,6 +63,8 @@ type Config struct {
 	Unit time.Duration
 	// Client, if it is set, sits beside each leader: requests go there, and it is shown what that one's API would be.
 	Client Client
+	// GivesUp, if it is set, is told of each call that no validator has taken within limits.QueueFor, and which is not sent again.
+	GivesUp func(id string)
 	// Execute runs each block on the user's own copy of its ledger, just before the first validator does.
 	Execute func(name string, payload []byte, block *ledger.Block) *ledger.Result
 	// Violate reports a broken rule, and Tally counts the cases that were reached.

@@ -43,6 +43,8 @@ type machine struct {
 	links []*link
 	// sending are the links that have something for its uplink, in the order of their turns.
 	sending []*link
+	// host, if it is set, is the machine whose uplink it uses.
+	host *machine
 	// cuts counts the faults that stop its messages to each machine.
 	cuts map[*machine]int
 

@@ -18,6 +18,9 @@ type link struct {
 	queue       []write
 	queuedBytes int
 	sending     bool
+	// waited is how long the last write was in that queue.
+	waited time.Duration
+	pings  *mesh.Pinger
 	// broken is set once a message has been lost, after which no other arrives.
 	broken bool
 	// unread have arrived. They are handled one at a time, by a thread that runs while there are any.
@@ -119,7 +122,8 @@ func (m *machine) RoundTrip(key mesh.Key) time.Duration {
 	case l.to.liar.does(answersPingsLate):
 		return time.Hour
 	default:
-		return 2 * m.delayTo(l.to)
+		least, _ := l.measured()
+		return least
 	}
 }
 

@@ -105,8 +105,13 @@ func (m *machine) resending(to *machine, bytes int) time.Duration {
 
 // linkQuality is what the kernel would say of a link.
 func (m *machine) linkQuality(key mesh.Key) (excess time.Duration, loss float64) {
-	if l := m.linkTo(key); l != nil && !m.lossUnseen && !m.lossUncounted && !l.to.lossUncounted {
+	l := m.linkTo(key)
+	if l == nil {
+		return 0, 0
+	}
+	if !m.lossUnseen && !m.lossUncounted && !l.to.lossUncounted {
 		loss = max(m.lossPercent, l.to.lossPercent) / 100
 	}
-	return 0, loss
+	least, usual := l.measured()
+	return usual - least, loss
 }

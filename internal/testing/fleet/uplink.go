@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"time"
 
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -19,6 +20,22 @@ const (
 type write struct {
 	messages []mesh.Message
 	unsent   int
+	at       time.Duration
+}
+
+// Narrow puts the seats of the same number on one uplink of so many Mbit/s, as if they shared a machine, for a time. It is
+// called before anything waits for an uplink.
+func (f *Fleet) Narrow(mbit int, lasts time.Duration) {
+	f.tell("uplinks carry %d Mbit/s for %v", mbit, lasts)
+	f.disturb(lasts)
+	hosts := f.groups[0].seated()
+	for _, g := range f.groups {
+		for seat, m := range g.seated() {
+			m.host = hosts[seat%len(hosts)]
+		}
+	}
+	f.uplink = mbit * megabit
+	f.After(lasts, func() { f.uplink = 1000 * megabit })
 }
 
 // carrying returns how long an uplink takes over some bytes.
@@ -43,7 +60,7 @@ func (l *link) flush() {
 		if last := len(l.queue) - 1; last >= 0 && l.queue[last].unsent+size <= turnBytes {
 			l.queue[last].messages, l.queue[last].unsent = append(l.queue[last].messages, message), l.queue[last].unsent+size
 		} else {
-			l.queue = append(l.queue, write{[]mesh.Message{message}, size})
+			l.queue = append(l.queue, write{[]mesh.Message{message}, size, m.Now()})
 		}
 	}
 	if l.queuedBytes > queueBytes {
@@ -52,11 +69,38 @@ func (l *link) flush() {
 	}
 	if len(l.queue) > 0 && !l.sending {
 		l.sending = true
-		m.sending = append(m.sending, l)
-		if len(m.sending) == 1 {
-			m.transmit()
+		host := cmp.Or(m.host, m)
+		host.sending = append(host.sending, l)
+		if len(host.sending) == 1 {
+			host.transmit()
 		}
 	}
+}
+
+// ping measures a link for as long as it is open. A ping waits as long as the last writes in each direction have.
+func (l *link) ping() {
+	m, back := l.from, l.to.links[l.from.index]
+	if !l.open() || back == nil {
+		return
+	}
+	began := m.wall()
+	m.After(2*m.delayTo(l.to)+l.waited+back.waited, func() {
+		m.After(max(l.pings.Answered(began, m.wall()).Sub(m.wall()), 0), l.ping)
+	})
+}
+
+// measured returns what pings show of a link. They are simulated only once uplinks have been narrowed.
+func (l *link) measured() (least, usual time.Duration) {
+	m, trip := l.from, 2*l.from.delayTo(l.to)
+	if m.host == nil {
+		return trip, trip
+	}
+	if l.pings == nil {
+		l.pings = new(mesh.Pinger)
+		began := m.wall().Add(-trip - m.upTo(time.Second))
+		m.After(max(l.pings.Answered(began, began.Add(trip)).Sub(m.wall()), 0), l.ping)
+	}
+	return l.pings.RoundTrips()
 }
 
 // transmit gives the next link its turn. What a link has begun to send leaves even while the machine is paused.
@@ -67,6 +111,7 @@ func (m *machine) transmit() {
 	var sent []mesh.Message
 	l.queue[0].unsent -= size
 	if l.queue[0].unsent == 0 {
+		l.waited = m.Now() - l.queue[0].at
 		sent, l.queue = l.queue[0].messages, l.queue[1:]
 	}
 	m.After(m.carrying(size), func() {
