@@ -36,8 +36,8 @@ type holdUp struct {
 	at time.Time
 }
 
-// unexplained is how much later a proposal came than its own size explains. The quorum is sent its copies first, so the last seats
-// wait for all six, which takes a while on the slowest uplink that is allowed. leastOvertaking covers a proposal of one turn.
+// unexplained is how much later a proposal came than its own size explains. The quorum is sent its copies first, so the
+// last seats wait for all six, which takes a while on the slowest uplink that is allowed. leastOvertaking covers one turn.
 func unexplained(b Block) time.Duration {
 	const turnBytes = 16 << 10
 	sending := time.Duration(max(cmp.Or(b.Packed, len(b.Payload))-turnBytes, 0)) * perLargeByte / 2
