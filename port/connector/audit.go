@@ -38,6 +38,8 @@ type Audit struct {
 	reading time.Duration
 	// at is the block as which the ledger was read.
 	at *wire.Header
+	// reached is that of the books.
+	reached time.Time
 	// displaced is set if another system has answered, so that no books were read.
 	displaced bool
 }
@@ -80,6 +82,9 @@ func (w Witness) Audit(ctx context.Context) (*Audit, error) {
 	audit, err := w.audit(ctx, thorough)
 	if err != nil || len(audit.Findings) == 0 {
 		return audit, err
+	}
+	if err := audit.checkReach(); err != nil {
+		return nil, err
 	}
 	if audit.Booked != audit.Confirmed {
 		if err := w.nameLost(ctx, audit); err != nil {
@@ -153,22 +158,23 @@ func (w Witness) audit(ctx context.Context, depth depth) (*Audit, error) {
 			return nil, err
 		}
 		if len(audit.Findings) == 0 || !began.Before(caughtUp) {
-			audit.reading, audit.at = reading, at
-			return audit.unlessBehind(books.Reached)
+			audit.reading, audit.at, audit.reached = reading, at, books.Reached
+			return audit, nil
 		}
 	}
 }
 
-// unlessBehind fails if the books lack something, and come from a copy that has yet to reach the time of the ledger's block.
-func (a *Audit) unlessBehind(reached time.Time) (*Audit, error) {
+// checkReach fails if the books lack something, and come from a copy that has yet to reach the time of the ledger's block.
+// A quiet chain that has lost blocks looks the same, so a running witness does not ask: it has the port stopped either way.
+func (a *Audit) checkReach() error {
 	isMissing := func(f Finding) bool { return f.Kind == Split && f.Hold != nil && f.Hold.State == port.Unknown }
 	lacks := a.lacksConfirms(a.Booked) || slices.ContainsFunc(a.Findings, isMissing)
 	read := time.UnixMilli(a.at.GetTimeMs()).Truncate(time.Second)
-	if !lacks || reached.IsZero() || !reached.Before(read) {
-		return a, nil
+	if !lacks || a.reached.IsZero() || !a.reached.Before(read) {
+		return nil
 	}
-	return nil, fmt.Errorf("%w: it lacks orders, but has reached only %s, and the ledger was read at %s; ask one that has caught up",
-		ErrBehind, reached.UTC().Format(time.RFC3339), read.UTC().Format(time.RFC3339))
+	return fmt.Errorf("%w: it lacks orders, but has reached only %s, and the ledger was read at %s; ask one that has caught up, "+
+		"or have a quiet chain make blocks during the audit", ErrBehind, a.reached.UTC().Format(time.RFC3339), read.UTC().Format(time.RFC3339))
 }
 
 func (w Witness) ask(ctx context.Context, query *wire.PortQuery) (*wire.PortReply, *wire.Header, error) {

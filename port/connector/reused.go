@@ -49,19 +49,20 @@ func (w Witness) wholeOrders(ctx context.Context) (map[port.ID]*wire.OpenOrder, 
 // compareHeld adds a finding for each hold that has other terms than its open order. That order would confirm it. A lost hold
 // with the very same terms does just what the order asks, and its own deal has been paid nothing.
 func (w Witness) compareHeld(ctx context.Context, audit *Audit, held []Hold) error {
-	held = slices.DeleteFunc(slices.Clone(held), func(h Hold) bool { return len(h.Terms) == 0 })
+	held = slices.DeleteFunc(slices.Clone(held), func(h Hold) bool { return len(h.Terms) == 0 || string(h.Terms) == "null" })
 	if len(held) == 0 {
 		return nil
 	}
 	whole, err := w.wholeOrders(ctx)
 	for _, hold := range held {
 		const text = "it is held outside for another deal than the ledger's, so the ledger has lost blocks; "
+		const differ = "its terms differ, which may also be a fault in the outside system's listing"
 		switch o, call := whole[hold.ID], audit.callOf(hold.Terms); {
 		case o.GetRoot() == "":
 		case call != nil && !isOfDeal(call, o):
 			audit.Findings = append(audit.Findings, Finding{Kind: Problem, Hold: &hold, Text: text + submission(call)})
 		case len(o.Order.Terms) > 0 && !sameTerms(hold.Terms, o.Order.Terms):
-			audit.Findings = append(audit.Findings, Finding{Kind: Problem, Hold: &hold, Text: text + "its terms differ"})
+			audit.Findings = append(audit.Findings, Finding{Kind: Problem, Hold: &hold, Text: text + differ})
 		}
 	}
 	return err

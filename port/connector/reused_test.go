@@ -39,6 +39,9 @@ func TestNoDealIsBookedOnAHoldWithOtherTerms(t *testing.T) {
 		{`{"sum":5}`, `{"sum":"5"}`, false},
 		{`{"sum":5}`, `{"sum":5,"to":"b"}`, false},
 		{`5 a`, `5 b`, false},
+		{`null`, `{"sum":5}`, true},
+		{`"{\"sum\": 5}"`, `{"sum":5}`, true},
+		{`"{\"sum\": 7}"`, `{"sum":5}`, false},
 	} {
 		if got := bookedOnLostHold(t, []byte(each.kept), each.ordered); got != each.same {
 			t.Errorf("an order for %q is booked on a hold of %q: %t", each.ordered, each.kept, got)
@@ -83,6 +86,22 @@ func TestANodeThatIsBehindShowsNoLoss(t *testing.T) {
 		}
 		if audit, err := through(0); err != nil || audit.Findings[0].Kind != connector.Lost {
 			t.Errorf("a node that has caught up gives %v, %v", audit, err)
+		}
+	})
+}
+
+// A chain that has lost blocks, and has made none since, looks like a node that is behind.
+func TestAWitnessWhoseNodeLacksOrdersStopsThePortHoweverOldItsLastBlock(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.bookTen()
+		delete(w.states, idOf(3))
+		witness := w.witness()
+		witness.Outside = node{w, time.UnixMilli(0).Add(-time.Hour)}
+		ctx, stop := context.WithTimeout(w.t.Context(), time.Minute)
+		defer stop()
+		_ = witness.Run(ctx)
+		if !w.stopped {
+			t.Error("the port is open")
 		}
 	})
 }

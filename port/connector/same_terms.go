@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// sameTerms allows for a system that keeps JSON in a form of its own, as PostgreSQL does.
+// sameTerms allows for a system that keeps JSON in a form of its own, as PostgreSQL does, or lists it as text.
 func sameTerms(kept, ordered []byte) bool {
 	if bytes.Equal(kept, ordered) {
 		return true
@@ -21,7 +21,8 @@ func sameTerms(kept, ordered []byte) bool {
 			return false
 		}
 	}
-	return sameValue(values[0], values[1])
+	text, isText := values[0].(string)
+	return sameValue(values[0], values[1]) || isText && sameTerms([]byte(text), ordered)
 }
 
 // numberBits is enough for any amount that a chain can hold, with its decimals.

@@ -99,7 +99,7 @@ func (h *Health) addCut(trust *receipt.Trust) {
 	for _, peer := range h.Inspection.GetPeers() {
 		if peer.Untold {
 			h.problem("decides only calls with a new UUIDv7, until %s has said which lost calls it or its ports have carried out: "+
-				"start that ledger and repair its ports, or else see `propose reconciled`", peer.Ledger)
+				"start and reopen that ledger, and repair any ports of its, or else see `propose reconciled`", peer.Ledger)
 		}
 		if peer.Claims > 0 {
 			h.Warnings = append(h.Warnings, fmt.Sprintf("%s says that it has carried out %d calls that this ledger has lost; each is "+
