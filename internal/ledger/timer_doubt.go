@@ -106,6 +106,7 @@ func (a agenda) lostFirings(contract, beginning string) map[string]bool {
 	}
 	for _, book := range l.ports {
 		for deal := range book.AllSuspects {
+			l.meter.spent++
 			if deal.Root == l.name && deal.Submitter == signer && strings.HasPrefix(deal.ID, beginning) {
 				note(deal.ID)
 			}
@@ -181,7 +182,8 @@ func (a agenda) mayBeAnother(contract string, set *ledgerpb.SetTimer) bool {
 	}
 	lost := a.lostFirings(contract, kin)
 	allFired := true
-	for place := range count {
+	for place := range count { // One call has paid for setting so many.
+		a.l.meter.spent += replaySteps
 		id := idAt(stemOf(set.Id), place)
 		if a.firedBeforeFounding(contract, id) {
 			lost[id] = true

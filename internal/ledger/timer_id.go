@@ -9,7 +9,6 @@ import (
 	"strconv"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 )
@@ -50,8 +49,8 @@ func idInPlaceOf(id string) string {
 	return idAt(stemFrom(identity.Hash("calltree cleared timer", []byte(id))), 0)
 }
 
-// idFor returns the id of a timer that the segment is setting.
-func (h timerHost) idFor(key, method string) string {
+// idFor returns the id of a timer that the segment is setting. Only one that is by place ends in a count.
+func (h timerHost) idFor(key, method string) (id string, byPlace bool) {
 	l, s := h.ledger, h.segment
 	t := s.presence.Tree
 	root, submitter, call := []byte(t.Root), []byte(t.Signers[0]), []byte(t.Id)
@@ -59,20 +58,21 @@ func (h timerHost) idFor(key, method string) string {
 	byName := request.TimerIDPrefix + hex.EncodeToString(digest[:20])
 	// The lost blocks may have been of an earlier format.
 	if !l.has(rule.TimersKeepPlaces) || l.weighsPaidCalls() && h.isNamedAsLost(byName) {
-		return byName
+		return byName, false
 	}
 	digest = identity.Hash("calltree timer's place", root, submitter, call, []byte(l.name), []byte(s.contract), []byte(method))
 	stem := stemFrom(digest)
 	if t.Firing != nil && t.Root == l.name {
 		stem = familyOf(t.Id) + stem[len(familyOf(t.Id)):]
 	}
-	return idAt(stem, nextPlace(s.presence.events, stem))
+	return idAt(stem, h.nextPlace(stem)), true
 }
 
 // nextPlace reads the count from the events of a tree, which has one for every timer that it has set.
-func nextPlace(events []*ledgerpb.Emitted, stem string) uint64 {
+func (h timerHost) nextPlace(stem string) uint64 {
 	field := []byte(`"id":"` + stem)
-	for _, e := range slices.Backward(events) {
+	for _, e := range slices.Backward(h.segment.presence.events) {
+		h.ledger.meter.spent++
 		if e.Contract != "" || e.Name != request.ScheduledEvent {
 			continue
 		}
