@@ -10,3 +10,7 @@
 table has the field. A service that lists only a part of the terms is still stopped, and `port check` does not show that beforehand.
 
 **Tests.** `TestNoDealIsBookedOnAHoldWithOtherTerms`, and `tools/faults/null-terms-stop-port.sh`.
+
+**The same kind.** An EUC_JP database takes U+00A6 and gives back U+FFE4, so one such character in a memo stopped its port. Where the terms differ, the
+connector now asks the database how it would keep the order's. `TestTermsAreComparedAsTheSystemKeepsThem`, `TestOutsideADatabaseSaysHowItKeepsTerms`
+and `tools/faults/encoded-terms-stop-port.sh` show it.

@@ -114,6 +114,12 @@ type Books struct {
 	Reached time.Time
 }
 
+// Recoder is an outside system that may keep a character as another, which it takes for the same.
+type Recoder interface {
+	// AsKept returns some terms as the system would list them.
+	AsKept(ctx context.Context, terms []byte) ([]byte, error)
+}
+
 // Hold is what an outside system has recorded for one id.
 type Hold struct {
 	ID    port.ID

@@ -61,11 +61,24 @@ func (w Witness) compareHeld(ctx context.Context, audit *Audit, held []Hold) err
 		case o.GetRoot() == "":
 		case call != nil && !isOfDeal(call, o):
 			audit.Findings = append(audit.Findings, Finding{Kind: Problem, Hold: &hold, Text: text + submission(call)})
-		case len(o.Order.Terms) > 0 && !sameTerms(hold.Terms, o.Order.Terms):
+		case len(o.Order.Terms) > 0 && !w.keeps(ctx, hold.Terms, o.Order.Terms):
 			audit.Findings = append(audit.Findings, Finding{Kind: Problem, Hold: &hold, Text: text + differ})
 		}
 	}
 	return err
+}
+
+// keeps reports whether a hold has the terms of an order. If the system cannot say, it does not.
+func (w Witness) keeps(ctx context.Context, kept, ordered []byte) bool {
+	if sameTerms(kept, ordered) {
+		return true
+	}
+	recoder, recodes := w.Outside.(Recoder)
+	if !recodes {
+		return false
+	}
+	ordered, err := recoder.AsKept(ctx, ordered)
+	return err == nil && sameTerms(kept, ordered)
 }
 
 // namePaid says for which deals the outside system has confirmed open orders. One that was for another deal is forgotten.

@@ -1,6 +1,7 @@
 package connector_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,27 @@ func TestNoDealIsBookedOnALostHoldWhoseTermsAreNotKept(t *testing.T) {
 		verdict = errors.New("it is booked on the lost hold")
 	}
 	knownbug.Expect(t, verdict, "booked on the lost hold")
+}
+
+// shouting keeps its terms in capitals.
+type shouting struct{ connector.Outside }
+
+func (shouting) AsKept(_ context.Context, terms []byte) ([]byte, error) {
+	return bytes.ToUpper(terms), nil
+}
+
+func TestTermsAreComparedAsTheSystemKeepsThem(t *testing.T) {
+	for kept, findings := range map[string]int{"PAY B": 0, "PAY C": 1} {
+		inWorld(t, func(w *world) {
+			w.states[idOf(1)], w.terms, w.ordered = port.Held, map[port.ID][]byte{idOf(1): []byte(kept)}, []byte("pay b")
+			w.deal(1)
+			witness := w.witness()
+			witness.Outside = shouting{w}
+			if got := must(witness.Audit(w.t.Context())).Findings; len(got) != findings {
+				t.Errorf("a hold of %q gives %v", kept, got)
+			}
+		})
+	}
 }
 
 // node is a copy of the outside system that has reached a time.

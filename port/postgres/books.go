@@ -126,6 +126,12 @@ func (r *reading) readHolds(ctx context.Context, tx pgx.Tx) error {
 	return err
 }
 
+// AsKept implements connector.Recoder, since an encoding such as EUC_JP gives some characters back as others.
+func (db *Database) AsKept(ctx context.Context, terms []byte) (kept []byte, _ error) {
+	err := db.pool.QueryRow(ctx, "select convert_from($1::bytea, 'UTF8')::jsonb::text", terms).Scan(&kept)
+	return kept, err
+}
+
 func (r *reading) readGaps(ctx context.Context, tx pgx.Tx) error {
 	const query = "select id, terms::text from calltree_holds where id > $1 and id < $2 and state = 'confirmed' order by id"
 	for _, gap := range r.Gaps {

@@ -144,6 +144,21 @@ func TestOutsideAResultArrivesWholeFromAnyEncoding(t *testing.T) {
 	})
 }
 
+func TestOutsideADatabaseSaysHowItKeepsTerms(t *testing.T) {
+	s := server.For(t)
+	must(must(pgx.Connect(t.Context(), s.URL)).Exec(t.Context(), "create database old encoding 'EUC_JP' template template0"))
+	s.URL = strings.Replace(s.URL, "/postgres?", "/old?", 1)
+	t.Run("japanese", func(t *testing.T) {
+		b := newBank(t, s)
+		terms := append([]byte(`{"memo":"¦",`), pay("a", "b", 1)[1:]...)
+		b.carry("held", order(port.Try, 1, terms))
+		listed := string(must(b.Books(t.Context(), connector.Inquiry{})).Held[0].Terms)
+		if kept := string(must(b.AsKept(t.Context(), terms))); kept != listed || strings.Contains(listed, "¦") {
+			t.Errorf("it lists %s, and says that it keeps %s", listed, kept)
+		}
+	})
+}
+
 func TestOutsideAStandbysBooksAreNotBelieved(t *testing.T) {
 	s := server.For(t)
 	t.Run("standby", func(t *testing.T) {
