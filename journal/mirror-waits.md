@@ -45,4 +45,5 @@ on four cores of a crowded machine, so only the CPU times say much. They include
 | a first listing of their 60,000 records: PostgreSQL | 450 (420 to 500) | 1,490 (1,480 to 1,560) |
 | the mirror | 460 (440 to 490) | 720 (700 to 740) |
 
-The lag at 10,000 deals a second has not been measured again.
+Since the server [copies a listing itself](bugs/mirror-frozen-in-listing-keeps-its-turn.md), that took it 1,770 ms (1,430 to 1,820) in a later run. The lag at 10,000 deals a
+second has not been measured again.

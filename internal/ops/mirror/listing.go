@@ -140,27 +140,30 @@ func (l *lane) isReady(waiting map[string]bool) bool {
 // isExcused reports whether the mirror must do without a listing of the ledger.
 func (l *lane) isExcused() bool { return l.gone || l.unlistable != nil }
 
-// finishListings returns the ledgers whose listings are shown together with the deals that do not wait. A new mirror shows all of
-// them at once.
+// canBegin reports whether a new mirror has all the listings that it can have. It shows them at once.
+func (s *sieve) canBegin(waiting map[string]bool) bool {
+	for _, l := range s.Lanes {
+		if !l.isReady(waiting) && !l.isExcused() {
+			return false
+		}
+	}
+	return true
+}
+
+// finishListings returns the ledgers whose listings are shown together with the deals that do not wait.
 func (s *sieve) finishListings(waiting map[string]bool) (listed []string) {
-	all := true
 	for _, name := range slices.Sorted(maps.Keys(s.Lanes)) {
 		l := s.Lanes[name]
 		if l.start != nil && l.start.isMet(waiting) {
 			l.start = nil
 		}
-		if l.isReady(waiting) && l.LostFrom == 0 {
+		if s.Begun && l.isReady(waiting) && l.LostFrom == 0 {
 			listed = append(listed, name)
-		} else {
-			all = all && l.isExcused()
 		}
-	}
-	if !all && !s.Begun {
-		return nil
 	}
 	for _, name := range listed {
 		l := s.Lanes[name]
-		l.Listed, l.listing, l.unlistable, l.Unsure, s.Begun = !l.listing.again, nil, nil, false, true
+		l.Listed, l.listing, l.unlistable, l.Unsure = !l.listing.again, nil, nil, false
 	}
 	return listed
 }

@@ -7,8 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-
-	"harbourline.example/calltree/client"
 )
 
 var errListingLost = errors.New("the database has lost a listing that was under way")
@@ -57,15 +55,33 @@ func (s *script) stage(ledger string, changes state, onConflict string) {
 const (
 	deleteUnlisted = `DELETE FROM %s t WHERE ` + ofLedger + ` AND
 		(SELECT value IS NULL FROM mirror_listed WHERE (ledger, is_balance, key) = ($1, %t, t.key)) IS NOT FALSE`
-	// The value is null if the table has it already. The keys of a stretch are few, and their values add up to little more than $4.
-	readListed = `SELECT key, CASE WHEN is_balance THEN
-			nullif(value, (SELECT balance::text FROM balances WHERE key = l.key))
-			WHEN value::jsonb::text IS DISTINCT FROM (SELECT value::text FROM records WHERE key = l.key) THEN value END,
-			height, replace(deal::text, '-', '')
-		FROM (SELECT *, sum(octet_length(value)) OVER (ORDER BY key ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS before
-			FROM (SELECT * FROM mirror_listed WHERE ledger = $1 AND is_balance = $2 AND key > $3 ORDER BY key LIMIT 2000) AS next) AS l
-		WHERE coalesce(before, 0) < $4::integer ORDER BY key`
+	// nextListed gives the keys after $3 that have values, as many as make a reply of about $4 bytes.
+	nextListed = `SELECT key FROM (SELECT key, sum(octet_length(key) + 12) OVER (ORDER BY key) AS bytes FROM (
+			SELECT key FROM mirror_listed WHERE ledger = $1 AND is_balance = $2 AND key > $3 AND value IS NOT NULL
+			ORDER BY key LIMIT 2000) AS next) AS measured
+		WHERE bytes <= $4::integer ORDER BY key`
+	// writeListed stores those from the key $3 to $4 whose values differ, and takes them off the other shelf.
+	writeListed = `WITH new AS (SELECT %[3]s FROM mirror_listed l
+			WHERE ledger = $1 AND is_balance = $2 AND key BETWEEN $3 AND $4 AND value IS NOT NULL AND %[4]s),
+		moved AS (DELETE FROM ONLY %[2]s WHERE key = ANY(ARRAY(SELECT key FROM new)))
+		INSERT INTO %[1]s SELECT * FROM new ON CONFLICT (key) DO UPDATE SET %[5]s`
 )
+
+// listedTable has what writeListed needs to know of one.
+type listedTable struct {
+	name                     string
+	areBalances              bool
+	columns, differs, update string
+}
+
+var listedTables = []listedTable{{
+	"records", false, "key, value::jsonb, height, deal",
+	"value::jsonb::text IS DISTINCT FROM (SELECT value::text FROM records WHERE key = l.key)",
+	"(value, height, deal) = (excluded.value, excluded.height, excluded.deal)",
+}, {
+	"balances", true, "key, value::bigint",
+	"value IS DISTINCT FROM (SELECT balance::text FROM balances WHERE key = l.key)", "balance = excluded.balance",
+}}
 
 // publish makes a ledger's records and balances those of its listing. It writes only the rows that differ.
 func (s *script) publish(ledger string, careful bool) {
@@ -73,40 +89,34 @@ func (s *script) publish(ledger string, careful bool) {
 		sql: "SELECT FROM mirror_listed WHERE (ledger, is_balance, key) = ($1, false, '')", parameters: [][]byte{[]byte(ledger)},
 		ifNoRow: errListingLost,
 	})
-	for _, table := range []string{"records", "balances"} {
-		areBalances := table == "balances"
-		s.add(fmt.Sprintf(deleteUnlisted, table, areBalances), []byte(ledger))
-		s.call(func(ctx context.Context, conn link) error { return copyListed(ctx, conn, ledger, areBalances, careful) })
+	for _, table := range listedTables {
+		s.add(fmt.Sprintf(deleteUnlisted, table.name, table.areBalances), []byte(ledger))
+		s.call(func(ctx context.Context, conn link) error { return table.fill(ctx, conn, ledger, careful) })
 	}
 	s.add("DELETE FROM mirror_listed WHERE ledger = $1", []byte(ledger))
 }
 
-// copyListed brings the rows through the mirror, so that one which the owner's index refuses is dealt with as any other.
-func copyListed(ctx context.Context, conn link, ledger string, areBalances, careful bool) error {
-	for after := ""; ; {
-		asked := fields{}.text(ledger).boolean(areBalances).text(after).integer(statementBytes)
-		rows, err := statement{sql: readListed, parameters: asked.parameters()}.query(ctx, conn)
-		if err != nil || len(rows) == 0 {
+// fill fetches only the keys, and few at a time, since the server waits without limit to send a long reply to a frozen mirror.
+// With them, a row that the owner's index refuses is found and dealt with as any other.
+func (t listedTable) fill(ctx context.Context, conn link, ledger string, careful bool) error {
+	listing := func() fields { return fields{}.text(ledger).boolean(t.areBalances) }
+	for after := []byte{}; ; {
+		keys, err := statement{sql: nextListed, parameters: listing().bytes(after).integer(quickBytes).parameters()}.query(ctx, conn)
+		if err != nil || len(keys) == 0 {
 			return err
 		}
-		var differing state
-		for _, row := range rows {
-			key, value, height, deal := string(row[0]), row[1], string(row[2]), string(row[3])
-			// The mirror has written these numbers itself.
-			switch after = key; {
-			case len(value) == 0:
-			case areBalances:
-				amount, _ := strconv.ParseInt(string(value), 10, 64)
-				put(&differing.balances, key, client.BalanceChange{Balance: amount})
-			default:
-				at, _ := strconv.ParseUint(height, 10, 64)
-				put(&differing.records, key, record{value, at, deal})
-			}
-		}
 		var next script
-		next.store(differing.rowSets(), careful)
+		next.store([]*rowSet{{
+			t.name, len(keys), func(i int) string { return fmt.Sprintf("the key %q in %s", keys[i][0], t.name) },
+			func(i int) int { return len(keys[i][0]) },
+			func(to *script, on shelf, i, j int) {
+				to.add(fmt.Sprintf(writeListed, on.of(t.name), (!on).of(t.name), t.columns, t.differs, t.update),
+					listing().bytes(keys[i][0]).bytes(keys[j-1][0]).parameters()...)
+			},
+		}}, careful)
 		if err := next.run(ctx, conn); err != nil {
 			return err
 		}
+		after = keys[len(keys)-1][0]
 	}
 }

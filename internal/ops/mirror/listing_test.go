@@ -7,7 +7,9 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -61,6 +63,14 @@ func TestOutsideAListingOfAnySizeWritesOnlyWhatDiffers(t *testing.T) {
 	t.Parallel()
 	ts, page := newTables(t), pageAt(1, "cash/gone\x00")
 	ts.run("CREATE INDEX ON records (value)")
+	config, replies := ts.conn.Config(), new(replyMeter)
+	config.DialFunc = func(ctx context.Context, network, address string) (_ net.Conn, err error) {
+		replies.Conn, err = new(net.Dialer).DialContext(ctx, network, address)
+		return replies, err
+	}
+	var err error
+	ts.conn, err = pgx.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
 	ts.careful = true
 	const small, large = 5000, 40
 	for n := range small + large {
@@ -82,6 +92,24 @@ func TestOutsideAListingOfAnySizeWritesOnlyWhatDiffers(t *testing.T) {
 	list()
 	ts.expect("SELECT height, tableoid::regclass, count(*) FROM records GROUP BY 1, 2",
 		fmt.Sprintf("(1,records,%d) (1,records_unindexed,%d) (2,records,1)", small-1, large))
+	require.Less(t, replies.largest.Load(), int64(2*quickBytes), "the server would wait for ever to send that to a frozen mirror")
+}
+
+// replyMeter finds the most that is read between two writes.
+type replyMeter struct {
+	net.Conn
+	since, largest atomic.Int64
+}
+
+func (m *replyMeter) Read(into []byte) (int, error) {
+	n, err := m.Conn.Read(into)
+	m.largest.Store(max(m.largest.Load(), m.since.Add(int64(n))))
+	return n, err
+}
+
+func (m *replyMeter) Write(data []byte) (int, error) {
+	m.since.Store(0)
+	return m.Conn.Write(data)
 }
 
 func TestOutsideAListingThatACrashHasEmptiedIsNotShown(t *testing.T) {

@@ -280,6 +280,14 @@ func TestNoRecordKeepsAListingFromEnding(t *testing.T) {
 	}
 }
 
+func TestANewMirrorThatCanListNoLedgerShowsWhatChanges(t *testing.T) {
+	r, deal := newReading(t, "a"), started(1, "note", "a", 0)
+	deal.Records = []client.RecordChange{{Key: "a/new", JSON: []byte("1")}}
+	r.Lanes["a"].unlistable = client.ErrRejected
+	r.block("a", 1, nil, deal)
+	require.Contains(t, r.sift().records, "a/new")
+}
+
 func TestLostRowsGoOnlyTogetherWithTheNextListing(t *testing.T) {
 	r := newReading(t, "a", "b")
 	r.Begun = true

@@ -49,6 +49,7 @@ func (s *sieve) sift() *sifted {
 	}
 	s.holdNotices(waiting)
 	s.judge(waiting, out)
+	s.Begun = s.Begun || s.canBegin(waiting)
 	for _, name := range slices.Sorted(maps.Keys(s.Lanes)) {
 		l := s.Lanes[name]
 		live, staged := l.release(waiting, out)

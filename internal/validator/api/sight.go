@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/changelog"
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -42,6 +43,9 @@ func newSight(view *ledger.View, who viewer, reader ledger.Reader, key string) *
 	}
 	for _, stopped := range view.Cut.GetStopped() {
 		rules = fmt.Appendln(rules, stopped.Name, "is stopped")
+	}
+	if rule.RightsLogged.In(view.Format) { // Validators of earlier releases may have shown a reader more than a listing has.
+		rules = fmt.Appendln(rules, "rights are logged")
 	}
 	digest := sha256.Sum256(rules)
 	return &sight{

@@ -50,3 +50,11 @@ func TestTheRulesOfADelegateChangeWithItsMembersRole(t *testing.T) {
 	view.Members["bob"].Auditor = true
 	require.NotEqual(t, before, sightOf(t, view, key).fingerprint)
 }
+
+func TestTheRulesChangeWithTheSwitchToFormat8(t *testing.T) {
+	view := banksView(t)
+	key := view.Members["bob"].PublicKey
+	after := sightOf(t, view, key).fingerprint
+	view.Format = 7
+	require.NotEqual(t, after, sightOf(t, view, key).fingerprint)
+}
