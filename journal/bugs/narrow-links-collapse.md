@@ -10,6 +10,7 @@ whole backlog again. Roots meanwhile go on admitting four seconds' worth of call
 
 **What has been tried.** A validator that finds its links queueing waits longer, sends nothing twice for 5 s, gives new calls 8 KiB of a block, and promises no room past the limit.
 With queues known at once, that applied 16 to 35% from the tenth second on, and 2 to 16% without the limit on new calls. With pings once a second, as in the mesh, it applied about 4%.
-So the sender needs a quicker sign than pings, such as the age of what it has not sent.
+So the sender needs a quicker sign than pings, such as the age of what it has not sent. [The patch](../paths/hold-back-while-links-queue.patch), on 00b006be, has
+that attempt among other work that has since landed. In one ledger it took what is ordered from 6% to 14%, with no change of leader. It has not run on processes.
 
 **Test.** `TestALedgerGoesOnOverLinksThatCarryAFifthOfItsLoad` is expected to fail.
