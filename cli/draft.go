@@ -214,7 +214,7 @@ func boundVersion(call *wire.Call) string {
 	case call.ContractVersion != 0:
 		return fmt.Sprintf("version %d", call.ContractVersion)
 	case call.PreparedMs != 0:
-		return "its first version; the call is rejected if the contract has ever been upgraded"
+		return "its first version; the call does not run if the contract has ever been upgraded"
 	}
 	return "whichever version is active when it runs"
 }

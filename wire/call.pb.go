@@ -115,7 +115,7 @@ type Call struct {
 	ContractVersion uint32 `protobuf:"varint,10,opt,name=contract_version,json=contractVersion,proto3" json:"contract_version,omitempty"`
 	// Only in a dry run: the X25519 key to which other ledgers seal the holds that they would take.
 	SealingKey []byte `protobuf:"bytes,11,opt,name=sealing_key,json=sealingKey,proto3" json:"sealing_key,omitempty"`
-	// If not zero, the call is rejected if the root's contract has been deployed or upgraded since this time.
+	// If not zero, the call does not run if the root's contract has been deployed or upgraded since this time.
 	PreparedMs int64 `protobuf:"varint,12,opt,name=prepared_ms,json=preparedMs,proto3" json:"prepared_ms,omitempty"`
 	// The digest of the root's latest cut, or empty if it has had no cut of format 7 or later. A call that names any other does not start.
 	Cut           []byte `protobuf:"bytes,105,opt,name=cut,proto3" json:"cut,omitempty"`

@@ -104,7 +104,7 @@ export type Call = Message<"calltree.v1.Call"> & {
   sealingKey: Uint8Array;
 
   /**
-   * If not zero, the call is rejected if the root's contract has been deployed or upgraded since this time.
+   * If not zero, the call does not run if the root's contract has been deployed or upgraded since this time.
    *
    * @generated from field: int64 prepared_ms = 12;
    */
