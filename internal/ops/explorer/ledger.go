@@ -41,7 +41,7 @@ type ledger struct {
 	Name      string   `json:"name"`
 	Condition string   `json:"condition"`
 	Problems  []string `json:"problems,omitempty"`
-	// Lately are the problems that it had a moment ago, if it has none now. Warnings are those of too few validators to be problems.
+	// Lately are the problems that it had a moment ago, if it has none now. Warnings are faults too small to be problems.
 	Lately   []string `json:"lately,omitempty"`
 	Warnings []string `json:"warnings,omitempty"`
 	// Slow names the disks, processors, links and overloads that delay it.
@@ -146,7 +146,7 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 		Epochs: epochs(trust, name), Links: links(inspection, health.Unreachable), Inspected: inspection != nil,
 		Ports: health.Ports, Slow: health.Slow, doubted: health.Doubted, noQuorum: health.NoQuorum,
 	}
-	for _, warning := range health.Relayed {
+	for _, warning := range health.Ailments {
 		if reason.IsOfSlowness(warning) {
 			l.Slow = append(l.Slow, warning)
 		} else {

@@ -4,6 +4,7 @@ package trace
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -38,22 +39,30 @@ func Tree(outcome *wire.Outcome, spans []*wire.Span) *Segment {
 		}
 		byPath[parent].Calls = append(byPath[parent].Calls, byPath[path])
 	}
-	byPath[""].followCallers()
+	decidedMs := int64(math.MaxInt32)
+	if outcome.DecidedMs != 0 {
+		decidedMs = min(decidedMs, max(0, outcome.DecidedMs-outcome.StartedMs))
+	}
+	byPath[""].fitCalls(int32(decidedMs))
 	return byPath[""]
 }
 
-// followCallers moves each call that seems to start before its caller to that start. Each is timed by its own ledger's clock,
-// and those differ.
-func (s *Segment) followCallers() {
+// fitCalls moves each call to where it can have run, which is after its caller's start and by the tree's decision. Each is timed
+// by its own ledger's clock, and those differ.
+func (s *Segment) fitCalls(decidedMs int32) {
 	for _, call := range s.Calls {
-		if early := s.StartedMs - call.StartedMs; early > 0 {
+		lastMs := call.StartedMs
+		if call.EndedMs != nil {
+			lastMs = *call.EndedMs
+		}
+		if shift := max(s.StartedMs-call.StartedMs, min(lastMs, decidedMs)-lastMs); shift != 0 {
 			call.Span = proto.CloneOf(call.Span)
-			call.StartedMs += early
+			call.StartedMs += shift
 			if call.EndedMs != nil {
-				*call.EndedMs += early
+				*call.EndedMs += shift
 			}
 		}
-		call.followCallers()
+		call.fitCalls(decidedMs)
 	}
 }
 

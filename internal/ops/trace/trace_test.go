@@ -39,3 +39,17 @@ func TestNoCallStartsBeforeItsCaller(t *testing.T) {
 		t.Errorf("it ran %s, and its span is now %v", second.Timing(), spans[1])
 	}
 }
+
+func TestNoCallRunsAfterItsTreeWasDecided(t *testing.T) {
+	outcome := &wire.Outcome{Method: "a/x.root", StartedMs: 1000, DecidedMs: 1060}
+	spans := []*wire.Span{
+		{Path: []byte{0}, Method: "ahead/x.first", StartedMs: 410, EndedMs: new(int32(450))},
+		{Path: []byte{0, 0}, Method: "c/x.second", StartedMs: 30, EndedMs: new(int32(35))},
+		{Path: []byte{1}, Method: "ahead/x.unended", StartedMs: 420},
+	}
+	var drawn []string
+	trace.Tree(outcome, spans).Draw(func(_ string, segment *trace.Segment) { drawn = append(drawn, segment.Timing()) })
+	if got, want := strings.Join(drawn, ", "), "from 0 ms, 20 to 60 ms, 30 to 35 ms, from 60 ms"; got != want {
+		t.Errorf("they ran %s, and not %s", got, want)
+	}
+}

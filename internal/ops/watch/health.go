@@ -60,10 +60,10 @@ type Health struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// Slow names the disks, processors, links and overloads that delay it.
 	Slow []string `json:"slow,omitempty"`
-	// Relayed are those of the warnings that validators have given in their own words. Doubted is set if one of them would be
-	// a problem if more gave it, and is not merely of slowness.
-	Relayed []string `json:"-"`
-	Doubted bool     `json:"-"`
+	// Ailments are those of the warnings that name a fault, and are not advice. Doubted is set if a validator has given one that
+	// would be a problem if more gave it, and is not merely of slowness.
+	Ailments []string `json:"-"`
+	Doubted  bool     `json:"-"`
 
 	// Validators are those that were asked, and Seats says which of them are ready. Inspection is there whenever Flight is.
 	Validators *wire.ValidatorSet `json:"-"`
@@ -170,6 +170,11 @@ func Ledger(ctx context.Context, c *client.Client, asker Asker, ledger string) H
 
 func (h *Health) problem(format string, args ...any) {
 	h.Problems = append(h.Problems, fmt.Sprintf(format, args...))
+}
+
+// ails adds warnings that name a fault.
+func (h *Health) ails(warnings ...string) {
+	h.Warnings, h.Ailments = append(h.Warnings, warnings...), append(h.Ailments, warnings...)
 }
 
 func (h *Health) addValidators(ctx context.Context, c *client.Client) {
@@ -310,16 +315,15 @@ func (h *Health) addWarnings(replies []reply[*wire.HealthResponse]) {
 		h.relay("warning from "+strings.Join(sayers[warning], ", "), warning)
 	}
 	if warners > h.Validators.Faulty() {
-		h.Problems, h.Warnings = append(h.Problems, h.Warnings...), nil
+		h.Problems, h.Warnings, h.Ailments = append(h.Problems, h.Warnings...), nil, nil
 	}
-	h.Relayed = slices.Clone(h.Warnings)
 }
 
 func (h *Health) relay(lead, warning string) {
 	if quoted := fmt.Sprintf("%s: %.400q", lead, warning); reason.IsGrave(warning) {
 		h.Problems = append(h.Problems, quoted)
 	} else {
-		h.Warnings = append(h.Warnings, quoted)
+		h.ails(quoted)
 	}
 }
 
@@ -354,7 +358,7 @@ func (h *Health) addVersions(replies []reply[*wire.HealthResponse]) {
 	for _, version := range slices.Sorted(maps.Keys(h.Versions)) {
 		camps = append(camps, fmt.Sprintf("%q on %s", version, strings.Join(h.Versions[version], ", ")))
 	}
-	h.Warnings = append(h.Warnings, "its validators run different releases: "+strings.Join(camps, "; "))
+	h.ails("its validators run different releases: " + strings.Join(camps, "; "))
 }
 
 // probe asks for something that must be ordered, since validators that each answer may still be cut off from each other.

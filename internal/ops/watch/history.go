@@ -30,7 +30,7 @@ func (h *Health) addHistory(replies []reply[*wire.HealthResponse]) {
 	slices.Sort(reaches)
 	quorum := h.Validators.Quorum()
 	if len(copying) <= h.Validators.Faulty() && len(reaches) >= quorum && reaches[quorum-1] == reaches[0] {
-		h.Warnings = append(h.Warnings, copying...)
+		h.ails(copying...)
 	} else {
 		h.Problems = append(h.Problems, copying...)
 	}
@@ -46,7 +46,7 @@ func (h *Health) addLostHistory(replies []reply[*wire.HealthResponse]) {
 		}
 	}
 	for _, from := range slices.Sorted(maps.Keys(lacking)) {
-		h.Warnings = append(h.Warnings, fmt.Sprintf("history is missing before block %d on %s, and no other validator has it",
+		h.ails(fmt.Sprintf("history is missing before block %d on %s, and no other validator has it",
 			from, strings.Join(lacking[from], ", ")))
 	}
 }

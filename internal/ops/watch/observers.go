@@ -48,7 +48,7 @@ func (h *Health) addObservers(ctx context.Context, c *client.Client, seats []rep
 
 func (h *Health) judgeObserver(listed *wire.Validator, said *wire.HealthResponse) {
 	warn := func(format string, args ...any) {
-		h.Warnings = append(h.Warnings, fmt.Sprintf("observer %s %s", listed.Name, fmt.Sprintf(format, args...)))
+		h.ails(fmt.Sprintf("observer %s %s", listed.Name, fmt.Sprintf(format, args...)))
 	}
 	o := Observer{
 		Name: listed.Name, Answers: said != nil, Height: said.GetHeight(), HistoryFrom: said.GetHistoryFrom(),

@@ -83,7 +83,7 @@ func (h *Health) judgePort(status *wire.PortStatus, nowMs int64) {
 	}
 	for seat, witness := range status.Port.GetWitnesses() {
 		if p.State != "closed" && seat < len(status.HeardMs) && between(status.HeardMs[seat], nowMs) > tooLong {
-			h.Warnings = append(h.Warnings, fmt.Sprintf("the witness %s of its port %s does not report", witness, p.Name))
+			h.ails(fmt.Sprintf("the witness %s of its port %s does not report", witness, p.Name))
 		}
 	}
 }

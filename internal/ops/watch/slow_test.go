@@ -57,7 +57,7 @@ func TestWhatSlowsALedgerIsNamedAndIsNoProblem(t *testing.T) {
 func TestAFillingDiskOrASlowSeatCastsNoDoubtOnALedger(t *testing.T) {
 	for warning, want := range map[string]bool{reason.DiskFilling: false, reason.Declining + "it is slow": false, "a split": true} {
 		health := judged(func(r []*wire.HealthResponse) { r[3].Warnings = []string{warning} })
-		require.Len(t, health.Relayed, 1)
+		require.Len(t, health.Ailments, 1)
 		require.Equal(t, want, health.Doubted, warning)
 	}
 }

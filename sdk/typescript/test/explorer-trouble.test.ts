@@ -80,6 +80,14 @@ describe("the explorer of ledgers in trouble, in Chromium", () => {
     await Promise.allSettled(deals);
   });
 
+  test("shows what `health` warns of a liar that itself warns of nothing", async () => {
+    await devnet.cli("devnet", "lie", "away", "2", "mislead");
+    // The liars' program names no release.
+    await sees(`${away} .warnings`, /different releases: .. on away-v2;/);
+    await sees("#summary.warning", "Every ledger");
+    await devnet.cli("devnet", "recover", "away");
+  });
+
   test("does not take a liar's word that it is ready, and folds what is wrong with a stopped ledger", async () => {
     await devnet.cli("devnet", "lie", "home", "2", "forge");
     for (const seat of ["0", "1"]) await devnet.cli("devnet", "kill", "home", seat);

@@ -44,7 +44,7 @@ function judge(ledgers, every) {
   if (named("warned").length > 0) return ["warning", `${every} is running, but validators of ${list(named("warned"))} warn.`];
   if (named("running").length > 0) return ["quiet", `${every} is running.`];
   const warning = ledgers.filter((ledger) => ledger.warnings).map((ledger) => ledger.name);
-  if (warning.length > 0) return ["warning", `${every} is healthy, but validators of ${list(warning)} warn.`];
+  if (warning.length > 0) return ["warning", `${every} is healthy, but there are warnings about ${list(warning)}.`];
   const slowed = ledgers.filter((ledger) => ledger.slow).map((ledger) => ledger.name);
   if (slowed.length > 0) return ["warning", `${every} is healthy, but ${sentence(slowed, "being slowed")}`];
   return ["good", `${every} is healthy.`];
