@@ -46,6 +46,8 @@ type call struct {
 	decidedMs, renewedAtMs int64
 	// crowded says that the last attempt was refused for an overload or a wrong guess, and that no other has started.
 	crowded bool
+	// lostAge is that of the last attempt whose refusal, at lostAtMs, has cost the call its age.
+	lostAge, lostAtMs int64
 }
 
 func (w *world) scheduleCalls() {

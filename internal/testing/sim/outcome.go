@@ -75,7 +75,7 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 		w.onCommit(a, outcome)
 	case c.exposed:
 	case code == contract.Unavailable && w.switchToRun(outcome.Fault):
-		c.priority = 0 // After this code a retry has a new age.
+		c.lostAge, c.lostAtMs, c.priority = c.priority, w.nowMs, 0 // After this code a retry has a new age.
 	case code == contract.Unauthorized && outcome.Fault.Cause == string(reason.DraftEnded):
 		// No id here is both rehearsed and called, so a draft can end only by growing too old.
 		if !c.signed.DryRun || len(c.signed.Signers) == 1 || !w.mayBeTooOld(c) {
@@ -141,6 +141,9 @@ func (w *world) checkInTime(a *attempt, outcome *wire.Outcome) {
 // ended still waits, on the ledgers that have not heard.
 func (w *world) checkWound(a *attempt) {
 	older := func(c *call) bool {
+		if c.lostAge != 0 && c.lostAge <= max(a.priority, a.renewedMs) && w.nowMs-c.lostAtMs < 2*w.worstDelayMs() {
+			return true
+		}
 		since := c.priority
 		if w.nowMs-c.renewedAtMs >= 2*w.worstDelayMs() {
 			since = max(since, c.renewedMs)
