@@ -51,21 +51,25 @@ func (s *sieve) holdAtCuts(d *dependence) {
 const ofLedger = `starts_with(ltrim(key, '"'), $1::text || '/')`
 
 // undoing deletes what came from the blocks of $1 from the height $2 on. A deal stays if anything else refers to it, and then has
-// the place of one of its other rows.
+// the place of one of its other rows. One that was left out stays as it is, since its unread part may have been kept.
 var undoing = []string{
 	"DELETE FROM records WHERE " + ofLedger + " AND height >= $2",
 	"DELETE FROM events WHERE ledger = $1 AND height >= $2",
 	"DELETE FROM postings WHERE ledger = $1 AND height >= $2",
-	`DELETE FROM deals d WHERE ledger = $1 AND height >= $2 AND NOT EXISTS (SELECT FROM events WHERE deal = d.deal)
-		AND NOT EXISTS (SELECT FROM postings WHERE deal = d.deal) AND NOT EXISTS (SELECT FROM records WHERE deal = d.deal)`,
-	`UPDATE deals d SET (ledger, height, time) = (SELECT ledger, height, time FROM (
-			SELECT 1 AS rank, ledger, height, time FROM postings WHERE deal = d.deal UNION ALL
-			SELECT 2, ledger, height, time FROM events WHERE deal = d.deal UNION ALL
-			SELECT 3, split_part(ltrim(key, '"'), '/', 1), height, d.time FROM records WHERE deal = d.deal) AS rest
-		ORDER BY rank, ledger, height LIMIT 1) WHERE ledger = $1 AND height >= $2`,
 	`WITH lost AS (DELETE FROM parts WHERE ledger = $1 AND height >= $2 RETURNING deal)
 		INSERT INTO lacking (deal, ledger, certain) SELECT DISTINCT deal, $1, true FROM lost
 		ON CONFLICT (deal, ledger) DO UPDATE SET certain = true, batch = NULL`,
+	`DELETE FROM deals d WHERE ledger = $1 AND height >= $2 AND NOT EXISTS (SELECT FROM events WHERE deal = d.deal)
+		AND NOT EXISTS (SELECT FROM postings WHERE deal = d.deal) AND NOT EXISTS (SELECT FROM records WHERE deal = d.deal)
+		AND NOT EXISTS (SELECT FROM parts WHERE deal = d.deal)
+		AND NOT EXISTS (SELECT FROM lacking WHERE deal = d.deal AND peer = '` + anyPeer + `')`,
+	`UPDATE deals d SET (ledger, height, time) = (SELECT ledger, height, time FROM (
+			SELECT 1 AS rank, ledger, height, time FROM postings WHERE deal = d.deal UNION ALL
+			SELECT 2, ledger, height, time FROM events WHERE deal = d.deal UNION ALL
+			SELECT 3, split_part(ltrim(key, '"'), '/', 1), height, d.time FROM records WHERE deal = d.deal UNION ALL
+			SELECT 4, ledger, height, d.time FROM parts WHERE deal = d.deal UNION ALL
+			SELECT 5, d.ledger, d.height, d.time) AS rest
+		ORDER BY rank, ledger, height LIMIT 1) WHERE ledger = $1 AND height >= $2`,
 	`WITH lost AS (DELETE FROM unseen WHERE ledger = $1 AND height >= $2 RETURNING deal)
 		INSERT INTO lacking (deal, ledger, certain) SELECT DISTINCT deal, $1, false FROM lost
 		WHERE NOT EXISTS (SELECT FROM parts WHERE deal = lost.deal AND ledger = $1) ON CONFLICT DO NOTHING`,

@@ -323,3 +323,14 @@ func TestOutsideACutNamesADealWhoseLostPartTheMemberCouldNotSee(t *testing.T) {
 		ts.expect(splits, "("+lost+"false)")
 	}
 }
+
+func TestOutsideADealWhoseOtherPartHasNoRowsOutlastsACut(t *testing.T) {
+	t.Parallel()
+	ts, bare := newTables(t), paying("cash", 7)
+	bare.Events, bare.Postings = nil, nil
+	ts.saveParts(paying("title", 5), bare)
+	ts.cut("title", 5)
+	ts.expect("SELECT ledger, height, dropped_by, certain FROM splits JOIN deals USING (deal)", "(cash,7,title,t)")
+	ts.cut("cash", 7)
+	ts.expect("SELECT count(*) FROM deals", "(0)")
+}

@@ -33,11 +33,11 @@ func (s *sieve) noteSendings() {
 }
 
 func (p *part) noteDecision(sent *sending) {
-	if p.DecidedMs != sent.TimeMs || len(p.Signers) == 0 && p.DecidedAt != sent.Height {
+	if p.DecidedMs != sent.TimeMs || !p.isTold() && p.DecidedAt != sent.Height {
 		p.alter()
 	}
 	p.DecidedMs = sent.TimeMs
-	if len(p.Signers) == 0 {
+	if !p.isTold() {
 		p.DecidedAt, p.Holders = sent.Height, sent.Holders
 	}
 }

@@ -85,6 +85,10 @@ func (s *sieve) markLost(ledger string, height uint64) {
 	}
 }
 
+// isTold reports whether a part shows that the member gets the root's word of any split. Another ledger's part that shows the
+// signers does not, since the member may be an auditor there alone, or its key may read only that ledger.
+func (p *part) isTold() bool { return p.Ledger == p.Root && len(p.Signers) > 0 }
+
 // lacksOf returns the marks of a deal that is complete, but for those that its parts answer.
 func (s *sieve) lacksOf(parts deal) []lack {
 	var all part
@@ -110,7 +114,7 @@ func (s *sieve) lacksOf(parts deal) []lack {
 	for _, p := range parts {
 		maps.DeleteFunc(all.Lacks, func(ledger string, l lack) bool {
 			tookNoPart := len(p.Ledgers) > 0 && !slices.Contains(p.Ledgers, ledger)
-			return ledger == p.Ledger || tookNoPart || l.Level && len(p.Signers) > 0
+			return ledger == p.Ledger || tookNoPart || l.Level && p.isTold()
 		})
 	}
 	return slices.Collect(maps.Values(all.Lacks))
@@ -122,10 +126,10 @@ type whereabouts struct {
 	height       uint64
 }
 
-// unseenOf returns those of the parts that the member cannot see. A signer needs none, since the ledgers tell it of each split.
+// unseenOf returns those of the parts that the member cannot see. One that is told of each split needs none.
 func (s *sieve) unseenOf(d deal) (all []whereabouts) {
 	i := slices.IndexFunc(d, func(p *part) bool { return p.DecidedAt > 0 })
-	if i < 0 || slices.ContainsFunc(d, func(p *part) bool { return len(p.Signers) > 0 }) {
+	if i < 0 || slices.ContainsFunc(d, (*part).isTold) {
 		return nil
 	}
 	p := d[i]

@@ -89,6 +89,24 @@ func TestADealThatIsNotProvedWholeIsNamed(t *testing.T) {
 	}
 }
 
+// Its part there shows the signers, but word of a split goes only to the root and to the ledger that has lost its part.
+func TestAnAuditorOfOneParticipantIsNotTakenToBeTold(t *testing.T) {
+	for received, want := range map[uint64]string{2: "a", stream.Start(0, 1) + 3: "a without b"} {
+		r, seen := newReading(t, "a", "b", "c"), started(2, "sale", "c", 2)
+		seen.Signers = []string{"alice"}
+		r.block("c", 1, counts{{Ledger: "a", Sent: 1}, {Ledger: "b", Sent: 1}})
+		r.block("a", 1, counts{{Ledger: "c", Received: 1}})
+		r.block("b", 1, counts{{Ledger: "c", Received: 1}})
+		r.sift()
+		r.block("c", 2, counts{{Ledger: "a", Sent: 2, Commits: 2}, {Ledger: "b", Sent: 2, Commits: 2}})
+		r.block("a", 2, counts{{Ledger: "c", Received: 2}}, seen)
+		r.block("b", 2, counts{{Ledger: "c", Received: received}})
+		if out := r.sift(); said(out) != want || len(out.unseen) != 2 {
+			t.Errorf("the mirror shows %q, and should show %q. It would notice a cut of %v", said(out), want, out.unseen)
+		}
+	}
+}
+
 func TestAStreamsFirstBatchIsNoSettlement(t *testing.T) {
 	s, first := newPair(), saleAtHolder
 	first.Batch = 1

@@ -154,6 +154,7 @@ func TestOutsideADealThatIsLeftOutIsInSplits(t *testing.T) {
 	r.block("b", 20, counts{{Ledger: "a", Received: 3}})
 	ts.store(r.sift(), r.sieve)
 	ts.cut("b", 21)
+	ts.cut("a", 11) // Its part on b may still be there.
 	ts.expect("SELECT id, dropped_by, certain, (SELECT count(*) FROM postings) FROM splits JOIN deals USING (deal)", "(sale,b,f,0)")
 }
 

@@ -123,7 +123,7 @@ type part struct {
 	Levelled, Settled bool
 	// Unread are the ledgers that may have a part of its deal in a block that will not be read.
 	Unread []string
-	// DecidedAt and Holders are those of its sending. They are kept only if the member has not signed.
+	// DecidedAt and Holders are those of its sending. They are kept only if the member may not be told of a split.
 	DecidedAt uint64
 	Holders   []string
 	// Lacks is by ledger.
