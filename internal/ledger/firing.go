@@ -214,6 +214,9 @@ func (l firings) start(t *timer, signer string, last *usedID) {
 	p, rejection := l.startTree(call, memo.Priority, l.clock.TimeMs), t.progress.GetRejection()
 	p.Tree.Keys, p.Tree.Firing = make([]byte, limits.FingerprintBytes), &wire.Firing{Parties: t.Parties}
 	p.Tree.TimerMarks = t.Marks
+	if t.FormerId != "" {
+		p.Tree.FormerId = t.FormerId + strings.TrimPrefix(id, t.Id)
+	}
 	p.Attempt.InTurn, p.Attempt.Firing = memo.InTurn, &wire.Firing{
 		Name: t.name, DueMs: t.DueMs, Parties: t.Parties, Rejection: rejection.GetCode(), RejectedBy: rejection.GetLedger(),
 	}

@@ -153,7 +153,7 @@ func (l *presences) ownTree(p *presence, lent *ledgerpb.Tree) {
 			t.Signers = append(t.Signers, l.members[signer].Name)
 		}
 	}
-	t.Provable, t.TimerMarks = lent.Provable, slices.Clone(lent.TimerMarks)
+	t.Provable, t.TimerMarks, t.FormerId = lent.Provable, slices.Clone(lent.TimerMarks), strings.Clone(lent.FormerId)
 	p.ownActors(lent.Actors)
 	t.Latecomers, t.Expelled = p.ownNames(lent.Latecomers), p.ownNames(lent.Expelled)
 }

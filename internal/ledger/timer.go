@@ -68,14 +68,14 @@ func (h *host) Schedule(name string, atMs int64, method string, args []byte, onR
 		parties = t.Signers
 	}
 	key, before := on.lock(name)
-	id, byPlace := on.idFor(key, method)
+	id, former := on.idFor(key, method)
 	set := &ledgerpb.SetTimer{
 		Id: id, DueMs: atMs, Method: method, Args: args, OnReject: onReject, Height: h.ledger.chain.Height,
 		Parties: slices.Compact(slices.Sorted(slices.Values(parties))), Chained: t.Firing != nil, Sponsor: t.Signers[0],
 	}
 	on.weigh(set, before)
-	set.Marks = on.marksFor(name, set)
-	set.Repeats = byPlace && agenda{h.ledger.state}.mayRepeat(t, h.segment.contract, set)
+	set.Marks, set.FormerId = on.marksFor(name, set), former
+	set.Repeats = former != "" && agenda{h.ledger.state}.mayRepeat(t, h.segment.contract, set)
 	value := hold.Record(encode(set))
 	h.obey(h.table().Write(h.owner(), h.at, key, value), name)
 	kept := len(value)

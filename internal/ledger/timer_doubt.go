@@ -115,6 +115,12 @@ func (a agenda) lostFirings(contract, beginning string) map[string]bool {
 	return lost
 }
 
+// hasLostKin reports whether a lost firing is that of a timer with some id of format 7, or of its successor in a later format.
+func (a agenda) hasLostKin(contract, id string) bool {
+	a.l.inTurn()
+	return len(a.lostFirings(contract, familyOf(id))) > 0
+}
+
 // awaitsLostFirings reports whether a port or a peer may yet name more of those.
 func (a agenda) awaitsLostFirings() bool {
 	return slices.ContainsFunc(a.l.ports, func(book *orders.Book) bool { return book.UnsaidMs() > 0 }) ||
@@ -138,9 +144,6 @@ func kinOf(set *ledgerpb.SetTimer) string {
 
 // mayRepeat reports whether a tree may have set a timer before. One of this ledger's own has waited for the ports and the peers.
 func (a agenda) mayRepeat(t *ledgerpb.Tree, contract string, set *ledgerpb.SetTimer) bool {
-	if !a.l.weighsPaidCalls() {
-		return false
-	}
 	a.l.inTurn()
 	rootHasLost := t.Root != a.l.name && (a.l.streams[t.Root].Cuts > 0 || a.l.predecessor.exists)
 	return rootHasLost && a.awaitsLostFirings() || a.firedBeforeFounding(contract, set.Id) ||
@@ -167,6 +170,9 @@ func (a agenda) noteRepeated(contract string, set *ledgerpb.SetTimer) {
 func (a agenda) mayBeAnother(contract string, set *ledgerpb.SetTimer) bool {
 	if !a.l.weighsPaidCalls() {
 		return false
+	}
+	if set.FormerId != "" && a.hasLostKin(contract, set.FormerId) { // That was said only after the timer was set.
+		return true
 	}
 	count := a.repeated(contract, set.Id)
 	if count == 0 {
@@ -255,7 +261,7 @@ func (l firings) doubtedUnder(patterns []string, height uint64) (doubted []*time
 func (l firings) clear(t *timer) {
 	a, set := agenda{l.state}, t.SetTimer
 	if a.mayBeAnother(t.contract, set) {
-		set.Id, set.Repeats = idInPlaceOf(set.Id), false
+		set.Id, set.FormerId, set.Repeats = idInPlaceOf(set.Id), "", false
 		event := timerEvent(request.ScheduledEvent, t.contract, t.name, set)
 		event.Parties = set.Parties
 		l.emitEvent(ownTree(l.name, t.contract, set.Id), event)

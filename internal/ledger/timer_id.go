@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"regexp"
@@ -49,23 +50,34 @@ func idInPlaceOf(id string) string {
 	return idAt(stemFrom(identity.Hash("calltree cleared timer", []byte(id))), 0)
 }
 
-// idFor returns the id of a timer that the segment is setting. Only one that is by place ends in a count.
-func (h timerHost) idFor(key, method string) (id string, byPlace bool) {
+// idFor returns the id of a timer that the segment is setting.
+//
+// Format 7 made an id from the timer's name and its call's id, and lost blocks may have been of that format. So a timer takes such
+// an id if a lost firing shows that it has had it. A firing that stays on its ledger leaves no trace, so otherwise the timer keeps
+// that id as its former one, from which those of its successors are made. One with a former id has its own by place.
+func (h timerHost) idFor(key, method string) (id, former string) {
 	l, s := h.ledger, h.segment
 	t := s.presence.Tree
 	root, submitter, call := []byte(t.Root), []byte(t.Signers[0]), []byte(t.Id)
-	digest := identity.Hash("calltree timer", root, submitter, call, []byte(key))
-	byName := request.TimerIDPrefix + hex.EncodeToString(digest[:20])
-	// The lost blocks may have been of an earlier format.
-	if !l.has(rule.TimersKeepPlaces) || l.weighsPaidCalls() && h.isNamedAsLost(byName) {
-		return byName, false
+	byName := func(call string) string {
+		digest := identity.Hash("calltree timer", root, submitter, []byte(call), []byte(key))
+		return request.TimerIDPrefix + hex.EncodeToString(digest[:20])
 	}
-	digest = identity.Hash("calltree timer's place", root, submitter, call, []byte(l.name), []byte(s.contract), []byte(method))
+	if !l.has(rule.TimersKeepPlaces) {
+		return byName(t.Id), ""
+	}
+	if l.weighsPaidCalls() {
+		former = byName(cmp.Or(t.FormerId, t.Id))
+		if h.isNamedAsLost(former) {
+			return former, ""
+		}
+	}
+	digest := identity.Hash("calltree timer's place", root, submitter, call, []byte(l.name), []byte(s.contract), []byte(method))
 	stem := stemFrom(digest)
 	if t.Firing != nil && t.Root == l.name {
 		stem = familyOf(t.Id) + stem[len(familyOf(t.Id)):]
 	}
-	return idAt(stem, h.nextPlace(stem)), true
+	return idAt(stem, h.nextPlace(stem)), former
 }
 
 // nextPlace reads the count from the events of a tree, which has one for every timer that it has set.
@@ -83,11 +95,12 @@ func (h timerHost) nextPlace(stem string) uint64 {
 	return 0
 }
 
-// isNamedAsLost reports whether anybody has said that a timer of the segment's contract has fired under some id.
+// isNamedAsLost reports whether anybody has said that a timer of the segment's contract has fired under some id, or has
+// led to one that fired after the switch.
 func (h timerHost) isNamedAsLost(id string) bool {
 	l := h.ledger
 	signer := request.ContractSigner(l.name, h.segment.contract)
 	return slices.ContainsFunc([]string{id, id + onRejectSuffix}, func(id string) bool {
 		return isFinal(l.lookUp(signer, id)) || l.usedByPredecessor(signer, id) || l.doubtOf(signer, id, true) != nil
-	})
+	}) || agenda{l.state}.hasLostKin(h.segment.contract, id)
 }

@@ -265,7 +265,9 @@ type Tree struct {
 	// The delegates that signed. For their members, `keys` has the keys that granted them. From format 7.
 	Actors []*wire.Actor `protobuf:"bytes,50,rep,name=actors,proto3" json:"actors,omitempty"`
 	// From format 8, of a firing: the marks of its timer.
-	TimerMarks    []byte `protobuf:"bytes,460,opt,name=timer_marks,json=timerMarks,proto3" json:"timer_marks,omitempty"`
+	TimerMarks []byte `protobuf:"bytes,460,opt,name=timer_marks,json=timerMarks,proto3" json:"timer_marks,omitempty"`
+	// From format 8, of a firing: the id that it would have had in format 7, if its timer has kept that.
+	FormerId      string `protobuf:"bytes,461,opt,name=former_id,json=formerId,proto3" json:"former_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +412,13 @@ func (x *Tree) GetTimerMarks() []byte {
 		return x.TimerMarks
 	}
 	return nil
+}
+
+func (x *Tree) GetFormerId() string {
+	if x != nil {
+		return x.FormerId
+	}
+	return ""
 }
 
 // Call starts a segment.
@@ -1213,7 +1222,7 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\bwithheld\x18\x16 \x01(\bR\bwithheld\x12.\n" +
 	"\x05loans\x18( \x03(\v2\x18.calltree.ledger.v1.LoanR\x05loans\x12\x1c\n" +
 	"\tlevelling\x18\x1e \x03(\fR\tlevelling\x12\x18\n" +
-	"\asummary\x18\x1f \x01(\fR\asummary\"\xd5\x03\n" +
+	"\asummary\x18\x1f \x01(\fR\asummary\"\xf3\x03\n" +
 	"\x04Tree\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x0e\n" +
@@ -1236,7 +1245,8 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x06firing\x18< \x01(\v2\x13.calltree.v1.FiringR\x06firing\x12*\n" +
 	"\x06actors\x182 \x03(\v2\x12.calltree.v1.ActorR\x06actors\x12 \n" +
 	"\vtimer_marks\x18\xcc\x03 \x01(\fR\n" +
-	"timerMarks\"\xe2\x04\n" +
+	"timerMarks\x12\x1c\n" +
+	"\tformer_id\x18\xcd\x03 \x01(\tR\bformerId\"\xe2\x04\n" +
 	"\x04Call\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +

@@ -292,6 +292,15 @@ func (m *Tree) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FormerId) > 0 {
+		i -= len(m.FormerId)
+		copy(dAtA[i:], m.FormerId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerId)))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xea
+	}
 	if len(m.TimerMarks) > 0 {
 		i -= len(m.TimerMarks)
 		copy(dAtA[i:], m.TimerMarks)
@@ -1399,6 +1408,10 @@ func (m *Tree) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.TimerMarks)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FormerId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2932,6 +2945,38 @@ func (m *Tree) UnmarshalVT(dAtA []byte) error {
 			if m.TimerMarks == nil {
 				m.TimerMarks = []byte{}
 			}
+			iNdEx = postIndex
+		case 461:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6150,6 +6195,42 @@ func (m *Tree) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.TimerMarks = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 461:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.FormerId = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -262,7 +262,9 @@ type SetTimer struct {
 	// From format 8: operators have said that it had not fired, when the ledger had had so many cuts.
 	ClearedAfterCuts uint32 `protobuf:"varint,14,opt,name=cleared_after_cuts,json=clearedAfterCuts,proto3" json:"cleared_after_cuts,omitempty"`
 	// From format 8: digests of its terms, and of those of the first timer in its chain.
-	Marks         []byte `protobuf:"bytes,16,opt,name=marks,proto3" json:"marks,omitempty"`
+	Marks []byte `protobuf:"bytes,16,opt,name=marks,proto3" json:"marks,omitempty"`
+	// From format 8, on a ledger that may have lost blocks: the id that format 7 would have given it, if it has another.
+	FormerId      string `protobuf:"bytes,17,opt,name=former_id,json=formerId,proto3" json:"former_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +404,13 @@ func (x *SetTimer) GetMarks() []byte {
 	return nil
 }
 
+func (x *SetTimer) GetFormerId() string {
+	if x != nil {
+		return x.FormerId
+	}
+	return ""
+}
+
 // TimerProgress is kept for a timer whose firing has been refused or rejected.
 type TimerProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -534,7 +543,7 @@ const file_calltree_ledger_v1_timer_proto_rawDesc = "" +
 	" \x01(\tR\vfreshCursor\x12\x19\n" +
 	"\bfresh_ms\x18\v \x01(\x03R\afreshMs\x12\x1f\n" +
 	"\voldest_late\x18\f \x01(\tR\n" +
-	"oldestLate\"\x87\x03\n" +
+	"oldestLate\"\xa4\x03\n" +
 	"\bSetTimer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
 	"\x06due_ms\x18\x02 \x01(\x03R\x05dueMs\x12\x16\n" +
@@ -551,7 +560,8 @@ const file_calltree_ledger_v1_timer_proto_rawDesc = "" +
 	"\x04line\x18\f \x01(\tR\x04line\x12\x18\n" +
 	"\arepeats\x18\r \x01(\bR\arepeats\x12,\n" +
 	"\x12cleared_after_cuts\x18\x0e \x01(\rR\x10clearedAfterCuts\x12\x14\n" +
-	"\x05marks\x18\x10 \x01(\fR\x05marks\"\x8f\x02\n" +
+	"\x05marks\x18\x10 \x01(\fR\x05marks\x12\x1b\n" +
+	"\tformer_id\x18\x11 \x01(\tR\bformerId\"\x8f\x02\n" +
 	"\rTimerProgress\x12\x1b\n" +
 	"\tqueued_ms\x18\x01 \x01(\x03R\bqueuedMs\x12\x1a\n" +
 	"\battempts\x18\x02 \x01(\rR\battempts\x12,\n" +

@@ -217,6 +217,15 @@ func (m *SetTimer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FormerId) > 0 {
+		i -= len(m.FormerId)
+		copy(dAtA[i:], m.FormerId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerId)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
 	if len(m.Marks) > 0 {
 		i -= len(m.Marks)
 		copy(dAtA[i:], m.Marks)
@@ -556,6 +565,10 @@ func (m *SetTimer) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClearedAfterCuts))
 	}
 	l = len(m.Marks)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FormerId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1511,6 +1524,38 @@ func (m *SetTimer) UnmarshalVT(dAtA []byte) error {
 			if m.Marks == nil {
 				m.Marks = []byte{}
 			}
+			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

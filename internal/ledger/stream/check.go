@@ -71,7 +71,7 @@ func soundTree(t *ledgerpb.Tree) bool {
 	}
 	deadline := t.LeaseEnd - t.StartedMs - limits.LeaseGraceMs
 	return request.ValidName(t.Root) && request.ValidID(t.Id) && len(t.SealingKey) <= limits.SealingKeyLimit &&
-		len(t.TimerMarks) <= limits.TimerMarksBytes &&
+		len(t.TimerMarks) <= limits.TimerMarksBytes && (t.FormerId == "" || request.ValidID(t.FormerId)) &&
 		t.StartedMs > 0 && t.LeaseEnd > 0 && deadline > 0 && deadline <= limits.DeadlineMs
 }
 
