@@ -25,8 +25,9 @@ import (
 // has its place has the same name, the same arguments, and the same time or delay. None of those would do without the place,
 // since they may come from a counter or the clock.
 //
-// If some lost firing is not matched in that way, all the timers that the call now sets for that method are in doubt, unless as
-// many have fired. Such a timer waits until its contract sets it again or removes it, or the operators say whether it has fired.
+// If some lost firing is not matched in that way, all the timers that the call now sets for that method are in doubt. That holds
+// even if as many have fired, since the call may now leave out the very timers that have. Such a timer waits until its contract
+// sets it again or removes it, or the operators say whether it has fired.
 
 const (
 	markBytes = limits.TimerMarksBytes / 4
@@ -187,17 +188,15 @@ func (a agenda) mayBeAnother(contract string, set *ledgerpb.SetTimer) bool {
 		kin = stemOf(set.Id)
 	}
 	lost := a.lostFirings(contract, kin)
-	allFired := true
 	for place := range count { // One call has paid for setting so many.
 		a.l.meter.spent += replaySteps
 		id := idAt(stemOf(set.Id), place)
 		if a.firedBeforeFounding(contract, id) {
 			lost[id] = true
 		}
-		allFired = allFired && lost[id]
 	}
 	isUnmatched := func(id string) bool { return !a.isMatched(contract, id, set.Id) }
-	return !allFired && slices.ContainsFunc(slices.Sorted(maps.Keys(lost)), isUnmatched)
+	return slices.ContainsFunc(slices.Sorted(maps.Keys(lost)), isUnmatched)
 }
 
 func (a agenda) isInDoubt(t *timer) bool {

@@ -40,10 +40,14 @@ func (w *world) timerVerdict(v *wire.TimerVerdict) *wire.Proposal {
 	return &wire.Proposal{Change: &wire.Proposal_TimerVerdict{TimerVerdict: v}}
 }
 
-func TestTimersThatHaveAllFiredEndHoweverTheyAreSetAgain(t *testing.T) {
+func TestTimersThatHaveAllFiredNeverFireAgainHoweverTheyAreSet(t *testing.T) {
 	const loan = `at %[1]s 1500 [ "charge" ] call a [ at %[2]s 1500 [ "charge" ] ]`
 	for _, again := range []string{fmt.Sprintf(loan, "y", "x"), fmt.Sprintf(loan, "due8", "due9"), `at z 0 [ "charge" ]`} {
 		w := lendAgain(t, fmt.Sprintf(loan, "x", "y"), again)
+		require.Equal(t, "2", w.count("b"), again)
+		require.Len(t, w.timersInDoubt(), strings.Count(again, "charge"), again)
+		w.enactAtA(w.timerVerdict(&wire.TimerVerdict{Fired: []string{"s/*"}}))
+		w.live(3000)
 		require.Equal(t, "2", w.count("b"), again)
 		w.requireNoTimers()
 	}
@@ -94,6 +98,16 @@ func TestTimersOfWhichSomeHaveFiredWaitForTheOperators(t *testing.T) {
 			decide()
 		})
 	}
+}
+
+func TestACallThatIsMadeAgainWithFewerTimersDropsNone(t *testing.T) {
+	const late = `at y 20000 [ call b [ add n 10 ] ]`
+	w := lendAgain(t, `at x 1500 [ "charge" ] `+late, late)
+	require.Equal(t, []string{"y"}, w.timersInDoubt())
+	w.enactAtA(w.timerVerdict(&wire.TimerVerdict{Unfired: []string{"s/y"}}))
+	w.live(3000)
+	require.Equal(t, "11", w.count("b"))
+	w.requireNoTimers()
 }
 
 func TestATimerThatIsSetAloneIsNotTakenForUnfired(t *testing.T) {

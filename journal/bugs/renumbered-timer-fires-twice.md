@@ -11,4 +11,4 @@ known to have fired, in lost blocks of an earlier format, the timer takes that o
 **Cost.** A call that set several timers for one method, and set them in another order when it ran again, then had them
 [taken for each other](reordered-timers-fire-twice.md).
 
-**Test.** `TestTimersThatHaveAllFiredEndHoweverTheyAreSetAgain`.
+**Test.** `TestTimersThatHaveAllFiredNeverFireAgainHoweverTheyAreSet`.

@@ -8,8 +8,8 @@ round. The one that had fired paid again, and the other ended as a split.
 **Cause.** An id by place says how many of a call's timers have fired, but not which.
 
 **Fix.** A firing carries digests of its timer's name, arguments, time and delay, and those of the first timer in its chain. Peers keep them with the
-commit. If a repeated call has a lost firing that they do not match at the same place, all its timers for that method are in doubt, unless all
-have fired. `propose timers --fired` and `--unfired` end the doubt.
+commit. If a repeated call has a lost firing that they do not match at the same place, all its timers for that method are in doubt, [even if as
+many have fired](fewer-timers-drop-unfired-one.md). `propose timers --fired` and `--unfired` end the doubt.
 
 | option | why not |
 | --- | --- |
@@ -18,7 +18,7 @@ have fired. `propose timers --fired` and `--unfired` end the doubt.
 | have no digests, and always ask the operators | tried first. `TestATimerCommitsOnceAcrossACut` then needed them for a call that was repeated exactly |
 | let an ordinary release fire them | operators enact that without looking at any timer |
 
-**Cost.** A timer has 16 or 32 more bytes, in the store and in its firing's messages. Operators must decide if a repeated call has several timers for one
+**Cost.** A timer has 16 or 32 more bytes, in the store and in its firing's messages. Operators must decide if a repeated call has timers for one
 method, of which some have fired, and those were renamed or paid only through a port. On a ledger that has had a cut, a call that sets a timer runs
 alone on its thread, and scans for lost firings.
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Shows at 8ef39ab1. A contract on loans numbers its loans, and names each one's timer by that number. Alice and Bob borrow, and the
 # timers collect on the healthy ledger cash. A cut of loans loses the calls and the firings, and names the firings as split. Both make
-# their lost calls again under their ids, as errors.md says, but Bob is first. No loan may be collected again.
+# their lost calls again under their ids, as errors.md says, but Bob is first. No loan may be collected again. The timers have other
+# names now, so they wait for the operators.
 # CONTROL=1: Alice is first, as she was before.
 source "$(dirname "$0")/operator-common.inc"
 found cash loans
@@ -35,7 +36,11 @@ await 30 '[ "$(balances)" = "900 900" ]' || bad "the timers have not fired: $(<o
 lose_disks loans; storage_returns loans
 cut_ledger loans cash; reopen loans
 await 30 'says timers loans --as auditor' || bad "loans has not opened: $(<out)"
-if [ -n "${CONTROL:-}" ]; then lend alice bob; else lend bob alice; fi
+if [ -n "${CONTROL:-}" ]; then lend alice bob; else
+  lend bob alice
+  await 30 'says timers loans --as auditor; [ "$(grep -c "may have fired" out)" = 2 ]' || fault "the timers are not in doubt: $(<out)"
+  govern timers loans --fired 'book/due/*'
+fi
 await 60 'says timers loans --as auditor; grep -q "^0 timers" out' || bad "the timers have not ended: $(<out)"
 sleep 2; show events loans --as alice; show health --as auditor; left=$(balances)
 [ "$left" = "900 900" ] || fault "one loan of 100 each, under one id, has left alice and bob with $left of 1000"

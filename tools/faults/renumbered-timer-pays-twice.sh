@@ -30,7 +30,7 @@ govern port-repair a core --forgotten audit.json
 await 60 'audit && jq -e ".reconciles and (.stopped | not)" audit.json >/dev/null' || bad "the books do not reconcile: $(<audit.json)"
 show events a --as alice
 order; echo "Making it again: $(head -n 1 out)"
-await 60 'says timers a --as auditor; grep -q "^0 timers" out'; sleep 3
+await 60 'says timers a --as auditor; grep -qE "^0 timers|may have fired" out'; sleep 3
 show events a --as alice
 [ "$(paid)" = 100 ] || fault "the seller was paid $(paid) for one order of 100, which was made under one id"
 ok "the order was paid once"

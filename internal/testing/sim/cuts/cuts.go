@@ -335,7 +335,9 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 	}
 	other := pick(w, w.nodes...)
 	peer := slices.IndexFunc(state.Peers, func(p *wire.PeerState) bool { return p.Ledger == other.name })
-	switch {
+	switch verdict := w.judgeTimers(n); {
+	case verdict != nil:
+		propose(verdict)
 	case n.Reopening() != nil && w.isRepeated(n) && w.chance(25):
 		w.tally["reopenings"]++
 		propose(n.Reopening())

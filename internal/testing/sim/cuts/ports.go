@@ -152,6 +152,15 @@ func (w *world) judgeDenial(r *replica, o *wire.Outcome) {
 	}
 }
 
+func (p *part) isPaid() bool {
+	for id, name := range p.at.outside.parts {
+		if name == p.name && p.at.outside.Found[id].State == port.Confirmed {
+			return true
+		}
+	}
+	return false
+}
+
 func (n *node) unfinishedPort() error {
 	if n.outside == nil {
 		return nil

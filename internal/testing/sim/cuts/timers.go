@@ -87,6 +87,26 @@ func (w *world) timersInDoubt(n *node) (names []string) {
 	return names
 }
 
+// judgeTimers is the proposal of operators who find that an outside system has paid for timers that are in doubt, or nil. A port
+// cannot show that a timer which a call has set again is the one that it has paid.
+func (w *world) judgeTimers(n *node) *wire.Proposal {
+	view := n.View()
+	if !w.Ports || w.stormy() || view.Timers.Stuck == 0 || len(view.Cut.GetUnlisted()) > 0 || w.tick%20 != 0 {
+		return nil
+	}
+	verdict := &wire.TimerVerdict{Height: view.Height}
+	for _, name := range w.timersInDoubt(n) {
+		if slices.ContainsFunc(w.deal(name).parts, (*part).isPaid) {
+			verdict.Fired = append(verdict.Fired, contractName+"/"+name)
+		}
+	}
+	if len(verdict.Fired) == 0 {
+		return nil
+	}
+	w.tally["verdicts on paid timers"]++
+	return &wire.Proposal{Change: &wire.Proposal_TimerVerdict{TimerVerdict: verdict}}
+}
+
 // release is the proposal of operators who do not ask which removals have been lost.
 func (w *world) release(n *node, held *wire.HeldTimers) *wire.Proposal {
 	w.tally["releases of timers"]++
