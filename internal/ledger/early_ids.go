@@ -13,6 +13,7 @@ import (
 
 // A UUIDv7 is dated by its maker's clock, which may be ahead. So no deal commits an order through a port before the date of its
 // id, give or take PaidAheadMs. An id that is dated later than that after the ledger has started again was then paid by no port.
+// A timer that a deal sets may pay at once, so a ledger with a port holds that deal back too.
 //
 // To hold up every id for as long as a clock may be ahead would stop a ledger with a silent port for half an hour.
 //
@@ -22,7 +23,8 @@ import (
 
 // whyTooEarly returns the refusal that must take the place of a tree's commit, or nil.
 func (l *ids) whyTooEarly(p *presence) *wire.Fault {
-	if len(p.Asks)+len(p.Attempt.Orders) == 0 || p.Tree.DryRun || !l.has(rule.NonePaidEarly) {
+	mayPay := len(p.Asks)+len(p.Attempt.Orders) > 0 || len(l.ports) > 0 && slices.ContainsFunc(p.events, isScheduling)
+	if !mayPay || p.Tree.DryRun || !l.has(rule.NonePaidEarly) {
 		return nil
 	}
 	dateMs, dated := request.IDDate(p.Tree.Id)

@@ -48,6 +48,10 @@ func timerEvent(event, contract, name string, set *ledgerpb.SetTimer) *ledgerpb.
 	return &ledgerpb.Emitted{Name: event, Data: news.JSON()}
 }
 
+func isScheduling(e *ledgerpb.Emitted) bool {
+	return e.Contract == "" && e.Name == request.ScheduledEvent
+}
+
 // Schedule implements contract.Scheduler.
 func (h *host) Schedule(name string, atMs int64, method string, args []byte, onReject string, parties []string) {
 	if !h.Replaying() {
@@ -207,8 +211,7 @@ func (h timerHost) weigh(set, before *ledgerpb.SetTimer) {
 	if firing := s.firing(); firing != nil {
 		own := a.find(s.contract, firing.Name)
 		set.Sponsor = own.Sponsor
-		isSetting := func(e *ledgerpb.Emitted) bool { return e.Contract == "" && e.Name == request.ScheduledEvent }
-		if !slices.ContainsFunc(s.presence.events, isSetting) {
+		if !slices.ContainsFunc(s.presence.events, isScheduling) {
 			freed += own.Weight
 		}
 	}

@@ -85,7 +85,7 @@ func (h timerHost) nextPlace(stem string) uint64 {
 	field := []byte(`"id":"` + stem)
 	for _, e := range slices.Backward(h.segment.presence.events) {
 		h.ledger.meter.spent++
-		if e.Contract != "" || e.Name != request.ScheduledEvent {
+		if !isScheduling(e) {
 			continue
 		}
 		if _, rest, found := bytes.Cut(e.Data, field); found {
