@@ -52,9 +52,9 @@ func idInPlaceOf(id string) string {
 
 // idFor returns the id of a timer that the segment is setting.
 //
-// Format 7 made an id from the timer's name and its call's id, and lost blocks may have been of that format. So a timer takes such
-// an id if a lost firing shows that it has had it. A firing that stays on its ledger leaves no trace, so otherwise the timer keeps
-// that id as its former one, from which those of its successors are made. One with a former id has its own by place.
+// Format 7 made an id from the timer's name and its call's id, and lost blocks may have been of that format. So a timer takes
+// such an id if a lost firing shows that it has had it. Otherwise its id is by place. But a firing that stays on its ledger
+// leaves no trace, so the timer then keeps the other id as its former one, from which those of its successors are made.
 func (h timerHost) idFor(key, method string) (id, former string) {
 	l, s := h.ledger, h.segment
 	t := s.presence.Tree
