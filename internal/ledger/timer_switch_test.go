@@ -1,11 +1,13 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/wire"
 )
 
@@ -114,4 +116,20 @@ func TestATimerIsInDoubtIfAPeerNamesItsFormerIDLate(t *testing.T) {
 	w.live(60_000)
 	require.Equal(t, "1", w.count("b"))
 	require.Equal(t, []string{"x"}, w.timersInDoubt())
+}
+
+func TestALostTimerOfFormatSevenThatIsRenamedAfterTheSwitchPaysOnce(t *testing.T) {
+	w := newTimerWorldOfFormatSeven(t)
+	kept := w.ledger("a").Checkpoint()
+	w.submit(w.call("lend", "a", `at due1 1500 [ "charge" ]`))
+	w.live(5000)
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+	w.switchAll()
+	w.submit(w.fresh("lend", "a", `at due2 1500 [ "charge" ]`))
+	w.live(5000)
+	var verdict error
+	if count := w.count("b"); count != "1" {
+		verdict = fmt.Errorf("the count is %s", count)
+	}
+	knownbug.Expect(t, verdict, "the count is 2")
 }
