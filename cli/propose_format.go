@@ -39,7 +39,8 @@ func (app App) proposeFormat() *cobra.Command {
 			proposal.Change = &wire.Proposal_Upgrade{Upgrade: &wire.Upgrade{Format: limits.Format, Without: without}}
 			return nil
 		})
-	command.Flags().StringSliceVar(&without, "without", nil, "the `names` of validators and observers that the switch need not wait for")
+	command.Flags().StringSliceVar(&without, "without", nil,
+		"the `names` of validators and observers that the switch need not wait for")
 	return command
 }
 

@@ -174,7 +174,8 @@ func (a *Audit) checkReach() error {
 		return nil
 	}
 	return fmt.Errorf("%w: it lacks orders, but has reached only %s, and the ledger was read at %s; ask one that has caught up, "+
-		"or have a quiet chain make blocks during the audit", ErrBehind, a.reached.UTC().Format(time.RFC3339), read.UTC().Format(time.RFC3339))
+		"or have a quiet chain make blocks during the audit",
+		ErrBehind, a.reached.UTC().Format(time.RFC3339), read.UTC().Format(time.RFC3339))
 }
 
 func (w Witness) ask(ctx context.Context, query *wire.PortQuery) (*wire.PortReply, *wire.Header, error) {

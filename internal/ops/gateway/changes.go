@@ -57,8 +57,8 @@ func (g *gateway) versions(r *request) (any, error) {
 	return gather(g.Client.Versions(r.ctx, r.signer, key, span), limit)
 }
 
-// gather takes whole blocks until they have so many changes or bytes. A failure after the first block only ends the reply, and the
-// request that resumes it is told why.
+// gather takes whole blocks until they have so many changes or bytes. A failure after the first block only ends the reply, and
+// the request that resumes it is told why.
 func gather(blocks iter.Seq2[*client.ChangedBlock, error], limit int) (changedBlocks, error) {
 	found, room := changedBlocks{Blocks: []view.ChangedBlock{}}, replyBytes
 	for block, err := range blocks {
