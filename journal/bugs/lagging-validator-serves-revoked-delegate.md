@@ -12,5 +12,6 @@
 
 **What is left.** For those 6 s it cannot know that it lags, since an idle ledger looks the same. It shows only blocks from before the
 revocation, which the key could have read until then. Closing that would take a block for each request.
+`TestAValidatorThatHasMissedABlockAnswersNoDelegate` is expected to fail until then.
 
 **Test.** `TestAValidatorThatLagsAnswersAMemberButNoDelegate`.

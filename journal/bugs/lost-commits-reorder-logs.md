@@ -26,7 +26,8 @@ an earlier place. A root that has been cut takes its turns as another root.
 have not timed that. One tree that stays in doubt keeps the others on its log, with their holds, and the root's new appends to it.
 
 **What is left.** A proof has a place only if the root and the holder were both in format 8 when the tree voted. If a holder's own cut loses
-several settlements that it has reported to the root, the root gives them back in the order of their serials. That was read, and not run.
+several settlements that it has reported to the root, the root gives them back in the order of their serials.
+`TestSettlementsThatACutHasLostComeBackInTheirOrder` shows that, and is expected to fail.
 
 **Tests.** `TestLostCommitsAreNumberedAsTheyWereDecided`, `TestNoEntryPassesATreeThatACutHasLeftInDoubt`,
 `TestSettledCommitsAreNumberedAsTheyWereDecided`, and the fault script of this name. `TestLogsKeepOneOrderThroughCuts` compares the logs in the

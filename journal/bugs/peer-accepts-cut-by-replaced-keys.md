@@ -21,5 +21,6 @@ an honest rival is usually signed by validators that still have their seats.
 **Cost.** After a handover, a cut that supersedes an accepted one needs signers from among the present validators.
 
 **What is left.** Until a handover follows a cut, the keys that the cut itself replaced can sign a rival, which nothing tells from an honest one.
+`TestAPeerRefusesARivalCutByTheKeysThatACutHasReplaced` shows that, and is expected to fail.
 
 **Tests.** Those of `internal/ledger/replaced_keys_test.go`.

@@ -13,6 +13,6 @@ So were the commits that a peer had not shown.
 **Cost.** Nine more bytes in each record's key.
 
 **What remains.** Records that a root has got back from a peer after a cut of its own still go by serial, if that peer is then cut too. The order
-of unshown commits has no test of its own.
+of unshown commits has no test of its own. `TestCommitsThatARootHasGotBackFromAPeerReturnToItInTheirOrder` shows the first, and is expected to fail.
 
 **Tests.** `TestCommitsThatAreSentAgainAfterACutKeepTheirOrder`, and `tools/faults/resent-commits-reorder-logs.sh`.
