@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/outside"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
@@ -98,4 +99,81 @@ func TestAUUIDThatFormatSevenHasPaidEarlyIsNotPaidAgainAtItsDate(t *testing.T) {
 		verdict = errors.New("the port is asked again")
 	}
 	knownbug.Expect(t, verdict, "asked again")
+}
+
+func TestAPeersNewPortHoldsUpASwitchedRootOnlyIfThePeerMayHaveLostIt(t *testing.T) {
+	for name, peerIsClosed := range map[string]bool{"open at its switch": false, "closed": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newPortlessWorldOfFormatSeven(t)
+			w.accept(must(w.ledger("a").CutInFormat7(w.ledger("a").Checkpoint())), "b", "c", "d")
+			w.acceptOnly(must(w.ledger("b").CutInFormat7(w.ledger("b").Checkpoint())), "a", "c", "d")
+			if !peerIsClosed {
+				w.run()
+			}
+			w.switchAll()
+			w.run()
+			w.run()
+			require.Empty(t, w.enact("b", bobsPort(nil)))
+			w.run()
+			if peerIsClosed { // Both may have been cut for one loss, in which that port has paid.
+				w.wantUndecided(w.sendAgain("y", "a", "put k 1", 1))
+				require.Nil(t, w.audit(w.status().Review, true).Fault)
+				w.run()
+			}
+			require.Equal(t, wire.Status_STATUS_COMMITTED, w.sendAgain("y", "a", "put k 1", 2).GetStatus())
+		})
+	}
+}
+
+// cutAfterDeposit has b lose, in format 7, the payment that a timer of a's is to collect.
+func (w portWorld) cutAfterDeposit() *wire.Succession {
+	w.submit(w.call("lend", "a", "attempt due 9000 [ either [ call b [ add n -1 ] ] [ put defaulted 1 ] ]"))
+	kept := w.ledger("b").Checkpoint()
+	w.submit(w.call("deposit", "b", "open n add n 1"))
+	return must(w.ledger("b").CutInFormat7(kept))
+}
+
+func TestASwitchHoldsTimersForAPeerThatIsLevelAndStillClosed(t *testing.T) {
+	w := newPortlessWorldOfFormatSeven(t)
+	w.acceptOnly(w.cutAfterDeposit(), "a", "c", "d")
+	w.switchAll()
+	w.run()
+	w.live(20_000)
+	var verdict error
+	if w.ledger("a").State()["s/defaulted"] != "" {
+		verdict = errors.New("the loan has defaulted")
+	}
+	knownbug.Expect(t, verdict, "has defaulted")
+}
+
+func TestASwitchHoldsTimersOnlyForAPeerThatHasYetToComeBackFromItsCut(t *testing.T) {
+	for name, isBack := range map[string]bool{"back": true, "not back": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newPortlessWorldOfFormatSeven(t)
+			file := w.cutAfterDeposit()
+			for _, peer := range []string{"a", "c", "d"} {
+				w.wantAnswer(peer, testbed.Acceptance(file), "")
+			}
+			if isBack {
+				w.run()
+				w.run()
+			}
+			require.Nil(t, w.ledger("a").Inspect().HeldTimers)
+			w.switchAll()
+			w.run()
+			w.run()
+			w.live(20_000)
+			w.expect(map[string]bool{"a": isBack}, "defaulted")
+			if isBack {
+				return
+			}
+			require.EqualValues(t, reason.TimerAwaitsPeer, w.timersOf("alice")[0].Refusal.GetCause())
+			w.submit(w.fresh("deposit", "b", "open n add n 1"))
+			w.releaseTimers()
+			w.live(5000)
+			w.requireNoTimers()
+			require.Equal(t, "0", w.count("b"))
+			w.expect(map[string]bool{"a": false}, "defaulted")
+		})
+	}
 }

@@ -2,6 +2,7 @@ package validator
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
@@ -55,4 +57,15 @@ func TestAHistoryThatEndsBelowACutGivesUpTheForkThatTheCutNames(t *testing.T) {
 		wire.NoteParting((*[32]byte)(digest[32:]), parted)
 		require.Equal(t, want, lastKeptBy(t, &wire.Header{Height: 9, Cut: &wire.Cut{Number: 1}, StateDigest: digest}, digest[:32]))
 	}
+}
+
+// A drafter who has only a certificate of the other history names the first block.
+func TestASoundHistoryOutlastsACutThatCannotPlaceItsFork(t *testing.T) {
+	digest := make([]byte, 64)
+	wire.NoteParting((*[32]byte)(digest[32:]), 1)
+	var verdict error
+	if lastKeptBy(t, &wire.Header{Height: 9, Cut: &wire.Cut{Number: 1}, StateDigest: digest}, digest[:32]) == 0 {
+		verdict = errors.New("all of it is set aside")
+	}
+	knownbug.Expect(t, verdict, "set aside")
 }

@@ -14,6 +14,9 @@ One that names its states only by their hashes is refused by `validator check`, 
 **Cost.** A port that an old cut has left stopped holds up ids with no date from the switch on, until it is audited or `--all-named`. Members must upgrade their programs before a new founding.
 
 **What is left.** Another root waits only once it and the port's ledger have both switched. Format 7 pays an id that is dated ahead, which `TestAUUIDThatFormatSevenHasPaidEarlyIsNotPaidAgainAtItsDate` shows as an expected failure.
+Timers are held only for a peer that has yet to level with this ledger, since no header says that a ledger is closed. `TestASwitchHoldsTimersForAPeerThatIsLevelAndStillClosed` shows that in the same way.
+A root that has switched still waits for a port that a peer opens in doubt, since one loss may have struck both.
 
-**Tests.** `TestASwitchPutsInDoubtWhatAnEarlierCutHasLeftUnsettled`, `TestASwitchRevivesNoCutThatHasBeenDealtWith`,
+**Tests.** `TestASwitchHoldsTimersOnlyForAPeerThatHasYetToComeBackFromItsCut`, `TestAPeersNewPortHoldsUpASwitchedRootOnlyIfThePeerMayHaveLostIt`,
+`TestASwitchPutsInDoubtWhatAnEarlierCutHasLeftUnsettled`, `TestASwitchRevivesNoCutThatHasBeenDealtWith`,
 `TestLedgersThatWereFoundedAgainInFormatSevenTellEachOtherOnceTheySwitch` and `TestAnExportFoundsNoLedgerOfAnEarlierFormat`.
