@@ -111,6 +111,20 @@ fell from 4.4 to 0.7 s, and the flooder committed 44% less.
 | Measure the trees' own time by slow averages | It took so long to fall that half of the cores left trees at 4 s |
 | Let the whole usual load in again every 30 s, for long enough to show whether it fits | Where it did not, trees took 5 s for a fifth of the time |
 
+## Past the limit, against b4049aa6
+
+These are three alternating runs of `bench --rate 18000 --duration 30s` on 32 cores that ran nothing else. The second column has the rule above.
+
+| | b4049aa6 | dd7bf067 |
+| --- | --- | --- |
+| committed a second | 12,860, 12,124 and 14,276 | 9,960, 12,733 and 12,934 |
+| sales that were refused | 14, 15 and 0% | 56, 26 and 13% |
+| remittances that were refused | under 0.1% | none, none and 0.6% |
+| p50 of all deals, in s | 4.6, 3.8 and 1.6 | 2.1, 1.8 and 3.3 |
+| waited for the host, in s | 8, 79 and 26 | 169, 23 and 19 |
+
+The medians are within 1%, but the worst run is 18% lower, and `title` still bears nearly all of an overload. Nothing has been tried against that since.
+
 ## Still weak
 
 - For the first seconds of a surge, and for about seven after a loss of capacity, the calls that are taken take over a second. A loss of capacity looks like a new delay until more calls in flight have failed to raise the rate.

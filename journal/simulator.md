@@ -259,3 +259,19 @@ It ran for 66 minutes on the cores that other work left idle, and was stopped un
 | ledgers, and ordering | no part ended | no failure so far |
 
 Side by side with a thread for each core, the searches took 50 GB. Each now gets an eighth of the cores.
+
+## The soak of aaef3301
+
+It ran for 90 minutes on the cores that other work left idle, and was stopped unfinished. Every search began at seed 1, with its usual budget.
+
+| search | how far it came | what it found |
+| --- | --- | --- |
+| any five validators | all 1,000 seeds passed | |
+| batches | all passed | |
+| ordering | `TestSimulation` passed; its other parts did not end | |
+| cuts | the 10,000 seeds without hazards passed; those with hazards did not end | |
+| ledgers | the parts with delegates and across a switch passed; the third of six did not end | [seed 4953](bugs/simulator-forgets-a-refused-calls-age.md), a fault of the check |
+| whole validators | the parts with delegates and across a switch ended; the third of ten did not | [646, 764 and 1707](bugs/simulator-misjudges-passing-a-newcomer.md), a fault of the check; 1631 and 2400, in which a leader resigned over its own large proposal, which 588df61f mends |
+| disasters, and costly inputs | not begun, since they need real time | |
+
+The four unfinished searches had used about 15 hours of CPU, and were at most half done. So the whole needs a machine of 32 cores to itself for over an hour.
