@@ -37,8 +37,8 @@ type call struct {
 	// ranAgain has the number of a signed attempt for each time that its root has run it again.
 	ranAgain []int
 
-	// priority is the root's time at the first attempt, and renewedMs at the last refusal after a wait for funds,
-	// or at the last retry after a refusal in a crowd.
+	// priority is the root's time at the first attempt, and renewedMs at the last refusal after a wait for funds or a missed
+	// turn, or at the last retry after a refusal in a crowd or its submitter's missed turn.
 	priority       int64
 	renewedMs      int64
 	final, applied bool
@@ -46,6 +46,10 @@ type call struct {
 	decidedMs, renewedAtMs int64
 	// crowded says that the last attempt was refused for an overload or a wrong guess, and that no other has started.
 	crowded bool
+	// retried says that an attempt has been decided, and that no other has started.
+	retried bool
+	// perhapsRenewedMs is like renewedMs, but includes what the order within a block leaves open.
+	perhapsRenewedMs int64
 	// lostAge is that of the last attempt whose refusal, at lostAtMs, has cost the call its age.
 	lostAge, lostAtMs int64
 }

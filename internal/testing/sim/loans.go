@@ -45,7 +45,7 @@ func (n *node) checkLoans() {
 			w.violate(Seniority, "%v has an age on %s that no waiter could lend it", a, n.Name)
 		}
 	}
-	n.presences = saved.Presences
+	n.earlier, n.presences = n.presences, saved.Presences
 }
 
 func (n *node) saved() *ledgerpb.Saved {

@@ -87,8 +87,9 @@ type node struct {
 	outside *outsideSystem
 	// balked has the changes to balances that have had to wait in it.
 	balked []lender
-	// presences are the trees that the last block left.
-	presences []*ledgerpb.Presence
+	// presences are the trees that the last block left, and earlier those that it found.
+	presences, earlier []*ledgerpb.Presence
+	misses             []miss
 	// The latest settlement is a commit that lacks the proof which its tree needs, or was proposed before evidence was needed.
 	unproved, unshown bool
 	// statedIn has the epoch of each ledger's statement in that settlement.

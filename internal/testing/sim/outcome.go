@@ -45,14 +45,17 @@ func (w *world) noteAge(c *call, startedMs int64) {
 	if c.crowded && rule.CrowdsRetryLast.In(c.root.before.Format) {
 		c.renewedMs, c.renewedAtMs = startedMs, w.nowMs
 	}
-	c.priority, c.crowded = cmp.Or(c.priority, startedMs), false
+	if c.retried {
+		w.noteRetry(c, startedMs)
+	}
+	c.priority, c.crowded, c.retried = cmp.Or(c.priority, startedMs), false, false
 }
 
 func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	code := outcome.Fault.GetCode()
 	w.noteAge(c, outcome.StartedMs)
 	cause := reason.Cause(outcome.Fault.GetCause())
-	c.crowded = code == contract.Overloaded || cause == reason.Guessed
+	c.crowded, c.retried = code == contract.Overloaded || cause == reason.Guessed, !c.signed.DryRun
 	if cause == reason.FundsDepend || cause == reason.OrderDepends && rule.UncertainTurnsEnd.In(c.root.before.Format) {
 		c.renewedMs, c.renewedAtMs = outcome.DecidedMs, w.nowMs
 	}
@@ -61,6 +64,7 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	}
 	w.tally[outcome.Status.String()+" "+code]++
 	a := c.attemptAt(outcome.StartedMs)
+	w.noteMiss(a, outcome)
 	if a != nil {
 		w.end(a)
 		w.checkInTime(a, outcome)
@@ -75,7 +79,7 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 		w.onCommit(a, outcome)
 	case c.exposed:
 	case code == contract.Unavailable && w.switchToRun(outcome.Fault):
-		c.lostAge, c.lostAtMs, c.priority = c.priority, w.nowMs, 0 // After this code a retry has a new age.
+		c.lostAge, c.lostAtMs, c.priority = w.eldestMs(c), w.nowMs, 0 // After this code a retry has a new age.
 	case code == contract.Unauthorized && outcome.Fault.Cause == string(reason.DraftEnded):
 		// No id here is both rehearsed and called, so a draft can end only by growing too old.
 		if !c.signed.DryRun || len(c.signed.Signers) == 1 || !w.mayBeTooOld(c) {
@@ -141,17 +145,13 @@ func (w *world) checkInTime(a *attempt, outcome *wire.Outcome) {
 // ended still waits, on the ledgers that have not heard.
 func (w *world) checkWound(a *attempt) {
 	older := func(c *call) bool {
-		if c.lostAge != 0 && c.lostAge <= max(a.priority, a.renewedMs) && w.nowMs-c.lostAtMs < 2*w.worstDelayMs() {
+		if c.lostAge != 0 && c.lostAge <= a.youngestMs() && w.nowMs-c.lostAtMs < 2*w.worstDelayMs() {
 			return true
 		}
-		since := c.priority
-		if w.nowMs-c.renewedAtMs >= 2*w.worstDelayMs() {
-			since = max(since, c.renewedMs)
-		}
-		return c.priority != 0 && since <= max(a.priority, a.renewedMs)
+		return c.priority != 0 && w.eldestMs(c) <= a.youngestMs()
 	}
 	couldWound := func(c *call) bool {
-		senior := older(c) || w.hasBorrowed(c, max(a.priority, a.renewedMs))
+		senior := older(c) || w.hasBorrowed(c, a.youngestMs())
 		return c != a.call && senior && (!c.final || w.nowMs-c.decidedMs < 2*w.worstDelayMs())
 	}
 	if a.priority != 0 && !slices.ContainsFunc(w.calls, couldWound) {

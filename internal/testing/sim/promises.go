@@ -22,7 +22,7 @@ const (
 	OneOutcome   Promise = "an attempt has one outcome, and an id at most one commit"
 	Rerun        Promise = "a segment that is run again gets the same answers from the same version"
 	Branches     Promise = "a tree is rejected if, and only if, its unordered branches clash"
-	Seniority    Promise = "only an older tree or its borrower wounds another, and only funds or a crowd cost a retry its age"
+	Seniority    Promise = "only an older tree or its borrower wounds, and only funds, a crowd or a missed turn cost a retry its age"
 	Rejection    Promise = "a rejection does not depend on undecided trees"
 	Arrival      Promise = "a final verdict does not depend on which branch arrives first"
 	Escrow       Promise = "a balance covers every step of the undecided trees, whichever of them commit"
