@@ -263,6 +263,11 @@ func (l *losses) exportApplied(yield func(key string, value []byte) bool) {
 				keys = append(keys, root+"/"+commit.Signers[0]+"/"+commit.Id)
 			}
 		})
+		for _, settled := range p.fates.Settled { // Such a commit has no record until its root confirms it.
+			if settled.Commit && settled.Id != "" {
+				keys = append(keys, root+"/"+settled.Submitter+"/"+settled.Id)
+			}
+		}
 	}
 	slices.Sort(keys)
 	for _, key := range slices.Compact(keys) {

@@ -62,12 +62,17 @@ func (e Estate) LeftBehind() []string {
 		}
 	}
 	undecided := 0
+	var inLine []string
 	l.eachPresence(func(p *presence) {
-		if !p.Tree.DryRun {
+		if p.InLine {
+			inLine = append(inLine, p.Tree.Root+"/"+p.Tree.Signers[0]+"/"+p.Tree.Id)
+		} else if !p.Tree.DryRun {
 			undecided++
 		}
 	})
 	count("Undecided deals, of which it has nothing", undecided, "Enter by hand those that their roots have committed")
+	slices.Sort(inLine)
+	name("Committed deals that wait for their turn on a numbered log, of which it has nothing", inLine, "Enter them by hand")
 	count("Commits that another ledger may not have applied", l.unapplied.Len(), "Enter them there by hand")
 	count("Splits that it has named", len(keysWith(l.store, droppedPrefix))+len(keysWith(l.store, announcedPrefix)),
 		"Put right by hand those that their parties have not")

@@ -1,11 +1,14 @@
 package ledger_test
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -88,4 +91,46 @@ func TestSettledCommitsAreNumberedAsTheyWereDecided(t *testing.T) {
 			require.Equal(t, wire.Fate_FATE_COMMITTED, fateOn(w.ledger("b"), "a", serial).Fate)
 		})
 	}
+}
+
+// settleSlow settles the later of two commits on b, where it then stands in line. It returns both settlements.
+func (w cutWorld) settleSlow() (slow, quick *wire.Proposal) {
+	_, slow, quick = w.overtake()
+	w.cut["a>b"], w.cut["a>c"], w.cut["a>d"] = true, true, true
+	w.expelRootEverywhere()
+	w.settleOnB(slow)
+	require.Empty(w.t, w.entriesOn("b"))
+	return slow, quick
+}
+
+func TestACommitInLineIsNeitherSettledAgainNorFenced(t *testing.T) {
+	w := newCutWorld(t, nil)
+	slow, quick := w.settleSlow()
+	serial := slow.GetSettlement().Serial
+	abort := &wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: &wire.Settlement{Root: "a", Serial: serial, Guess: true}}}
+	for name, proposal := range map[string]*wire.Proposal{"commit": slow, "abort": abort, "fence": fence("a", serial)} {
+		assert.Equal(t, reason.CommitInLine, w.enact("b", proposal), name)
+	}
+	w.settleOnB(quick)
+	w.wantLog("quick", "slow")
+}
+
+func TestAnExportListsSettledCommitsAndNamesThoseInLine(t *testing.T) {
+	old := newCutWorld(t, nil)
+	lagging := old.exportOf("a")
+	_, quick := old.settleSlow()
+	left := func() string { return strings.Join(old.ledger("b").Estate().LeftBehind(), " ") }
+	assert.Regexp(t, `numbered log, of which it has nothing: a/\w+/slow\.`, left())
+	old.settleOnB(quick)
+	assert.NotContains(t, left(), "numbered log")
+
+	w := newCutWorld(t, nil)
+	w.foundOn("a", lagging)
+	w.foundOn("b", old.exportOf("b"))
+	w.run()
+	w.submit(w.call("slow", "a", "call b [ put again 1 ]"), w.call("new", "a", "call b [ put other 1 ]"))
+	w.run()
+	w.expect(map[string]bool{"b": false}, "again")
+	w.expect(map[string]bool{"b": true}, "other")
+	require.Len(t, w.splits(), 1)
 }

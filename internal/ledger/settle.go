@@ -35,6 +35,8 @@ const drainMs = 60_000
 func (l *settlements) orphan(root string, serial uint64) (*presence, *wire.Fault) {
 	other, p := l.streams[root], l.presenceOf(root, serial)
 	switch {
+	case p != nil && l.maySettle(p) && p.InLine:
+		return nil, l.fault(contract.Invalid, reason.CommitInLine, root, fmt.Sprintf("%016x", serial))
 	case p != nil && l.maySettle(p):
 		return p, nil
 	case other != nil && p == nil && (other.Expelled || l.settlesAfterCut(other)):

@@ -38,3 +38,7 @@ var SettledBefore = define("settled_before", "ledger %s has committed its part o
 // NotOpenYet refuses a settlement on a ledger that is closed after a cut.
 var NotOpenYet = define("not_open_yet", "the ledger is closed, and its cut may have lost a fence or a guess that a peer "+
 	"will give back: settle the tree once it has opened")
+
+// CommitInLine refuses a settlement or a fence of a tree whose commit only waits for its turn on a numbered log.
+var CommitInLine = define("commit_in_line", "the tree of ledger %s with the serial %s is committed here already, and is applied "+
+	"once that ledger's other trees on its numbered logs are decided, so settle those")

@@ -43,6 +43,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "clocks_differ": "the time of ledger %s is far ahead of that of ledger %s",
   "closed": "ledger %s has been recovered, and takes no calls until its peers have accepted that and its operators have reopened it",
   "commit_held": "the root's commit of the tree has come here, so it cannot be aborted",
+  "commit_in_line": "the tree of ledger %s with the serial %s is committed here already, and is applied once that ledger's other trees on its numbered logs are decided, so settle those",
   "commit_uncertified": "nothing that the root has certified shows the commit, and a faulty ledger could have made it up: bring a receipt, or expel %s if you doubt its word, or else commit as a guess",
   "commit_unshown": "no ledger has the root's proof of a commit, and no receipt of one was given",
   "contract_stopped": "ledger %s had replaced version %s of contract %s before its cut, and its operators have yet to propose the successor again",
