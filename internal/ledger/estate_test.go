@@ -183,6 +183,7 @@ func TestNothingIsLeftBehindInSilence(t *testing.T) {
 		// Named as left behind.
 		"#delegate/ #revoked/ #holder/ #f/ #g/ #m/ #s/ #h/ #b/ #p/ #x/ #k/ #l/ #la/ #lu/ #lr/ #lm/ #lmp/ #lq/ presences committed",
 		"charter validators members limits contracts activations observers sites cut lost_schedule barred #deal/ #claimed/",
+		"#setbacks",
 		// Of use only with this consortium's signatures and certificates.
 		"#c #c/ #d/ #t/ #r/ #w/ version chain clock streams lanes rotation unsealed previous handovers enacted known cancelled",
 		"settled_at cut_epoch retired_keys resizing_from members_stored skipped_versions lost_commits deposit deposit_checked",
