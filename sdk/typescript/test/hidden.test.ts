@@ -55,9 +55,10 @@ test("a connection screens every reply", async (t) => {
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
   // Node cannot make a certificate, so the socket is passed off as a secure one.
-  const plain = t.mock.method(tls, "connect", ({ socket }: { socket: Socket }) =>
-    Object.assign(socket, { getPeerX509Certificate: () => undefined }).once("connect", () => socket.emit("secureConnect")),
-  );
+  const plain = t.mock.method(tls, "connect", ({ socket }: { socket: Socket }) => {
+    setImmediate(() => socket.emit("secureConnect"));
+    return Object.assign(socket, { getPeerX509Certificate: () => undefined });
+  });
   syncBuiltinESMExports();
   const connection = new Connection(`127.0.0.1:${(server.address() as AddressInfo).port}`, null);
   t.after(() => {
