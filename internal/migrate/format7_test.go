@@ -2,7 +2,9 @@ package migrate_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,6 +12,8 @@ import (
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/wire"
@@ -55,6 +59,21 @@ func (n *network) wantFurnished(c *client.Client, sales uint64, id string) {
 	}
 }
 
+// wantWaitForPort checks that a call is left undecided, because the port may have paid it in lost blocks.
+func (n *network) wantWaitForPort(c *client.Client, call client.Call) {
+	call.Patience = client.OneAttempt
+	n.until("the call waits for the port", func() bool {
+		outcome, err := c.Do(n.ctx, call)
+		if outcome == nil { // The ledger has certified nothing.
+			return false
+		}
+		if !request.AwaitsPorts(outcome.Outcome) || !errors.Is(err, client.ErrUnknown) {
+			n.t.Fatalf("before the port has spoken, the call got %v: %v", outcome, err)
+		}
+		return outcome.Standing.Fault.Cause == string(reason.PortMayHavePaid)
+	})
+}
+
 func TestALedgerThatIsUpgradedBetweenItsCutAndItsReopeningOpens(t *testing.T) {
 	for name, switched := range map[string][]string{"format 7": nil, "peer in format 8": {"b"}, "format 8": {"a", "b"}} {
 		t.Run(name, func(t *testing.T) {
@@ -78,7 +97,14 @@ func TestALedgerThatIsUpgradedBetweenItsCutAndItsReopeningOpens(t *testing.T) {
 			})
 			reopening := &wire.Proposal_Reopening{Reopening: cut.Confirm(inventory)}
 			must(t, govern.EnactAlone(n.ctx, c, &wire.Proposal{Ledger: "a", Change: reopening}, approvers))
-			_, err = c.Do(n.ctx, n.call(payment{"a", "b", "after", 4}))
+			after := n.call(payment{"a", "b", "after", 4})
+			if slices.Contains(switched, "a") {
+				// The cut has left the port stopped, and no connector runs, so the operators must speak in its place.
+				n.wantWaitForPort(c, after)
+				repair := &wire.Proposal_PortRepair{PortRepair: &wire.PortRepair{Port: "core", AllNamed: true}}
+				must(t, govern.EnactAlone(n.ctx, c, &wire.Proposal{Ledger: "a", Change: repair}, approvers))
+			}
+			_, err = c.Do(n.ctx, after)
 			must(t, err)
 			n.wantFurnished(c, 1, "open")
 			n.wantCash(c, -1-4, 1+2+4)
