@@ -33,3 +33,10 @@ which it was read, so they are upper bounds. Two further runs ended before any t
 | 3 | 103 | 335 |
 
 In the testers' scripts, the timer behind 30,000 refused ones was 56 ms late, and the one behind rationed timers 33 ms.
+
+## The judge of promises was changed
+
+The judge in `tools/promises` tied a firing to its call by the first signer of the `scheduled` event. The load's timers have only the auditor as a party, so in
+format 8 that signer is the contract. The judge then took every firing for one that nobody had set, and reported 373 violations in a sound history. It now reads
+`submitter` from the data when the event's only signer is its own contract, and the first signer otherwise. Its planted faults run on both forms, and
+`TestATimerIsTiedOnlyToTheCallThatItsEventNames` shows that a wrong submitter, signer, call or firing is still caught.

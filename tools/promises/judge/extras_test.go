@@ -52,6 +52,39 @@ func withExtras() *record.Record {
 	}
 }
 
+// withHiddenSigners is the same history in format 8, where the calls' signer is no party to the timers.
+func withHiddenSigners() *record.Record {
+	r := withExtras()
+	for _, entry := range r.History[:2] {
+		e := entry.Event
+		e.Root, e.Signers, e.Data = "cash", []string{"@cash:probe"}, newsOf("timer-"+e.Id, "m")
+	}
+	return r
+}
+
+func newsOf(id, submitter string) []byte {
+	return []byte(`{"contract":"probe","id":"` + id + `","submitter":"` + submitter + `"}`)
+}
+
+func TestATimerIsTiedOnlyToTheCallThatItsEventNames(t *testing.T) {
+	for name, plant := range map[string]func(e *wire.Event){
+		"another submitter": func(e *wire.Event) { e.Data = newsOf("timer-a", "n") },
+		"no submitter":      func(e *wire.Event) { e.Data = newsOf("timer-a", "") },
+		"another firing":    func(e *wire.Event) { e.Data = newsOf("timer-c", "m") },
+		"another call":      func(e *wire.Event) { e.Id = "pay" },
+		"another contract":  func(e *wire.Event) { e.Signers = []string{"@cash:core"} },
+		"another ledger":    func(e *wire.Event) { e.Signers = []string{"@fx:probe"} },
+		"another signer":    func(e *wire.Event) { e.Signers = []string{"n"} },
+		"a second signer":   func(e *wire.Event) { e.Signers = append(e.Signers, "m") },
+	} {
+		r := withHiddenSigners()
+		plant(r.History[0].Event)
+		if found := judgeExtras(r); !slices.ContainsFunc(found, func(v Violation) bool { return v.Promise == record.Fired }) {
+			t.Errorf("an event with %s is not caught: %v", name, found)
+		}
+	}
+}
+
 func judgeExtras(r *record.Record) []Violation {
 	j := newJudge(r)
 	j.findCommits()
@@ -62,7 +95,12 @@ func judgeExtras(r *record.Record) []Violation {
 }
 
 func TestPlantedFaultsOfTimersFeedsAndPortsAreCaught(t *testing.T) {
-	if found := judgeExtras(withExtras()); len(found) > 0 {
+	t.Run("signers shown", func(t *testing.T) { plantAmongExtras(t, withExtras) })
+	t.Run("signers hidden", func(t *testing.T) { plantAmongExtras(t, withHiddenSigners) })
+}
+
+func plantAmongExtras(t *testing.T, sound func() *record.Record) {
+	if found := judgeExtras(sound()); len(found) > 0 {
 		t.Fatal(found)
 	}
 	type plants map[string]func(r *record.Record)
@@ -105,7 +143,7 @@ func TestPlantedFaultsOfTimersFeedsAndPortsAreCaught(t *testing.T) {
 		},
 	} {
 		for name, plant := range faults {
-			r := withExtras()
+			r := sound()
 			plant(r)
 			if found := judgeExtras(r); !slices.ContainsFunc(found, func(v Violation) bool { return v.Promise == promise }) {
 				t.Errorf("%s, %s: %v", promise, name, found)

@@ -18,14 +18,28 @@ const (
 
 func isFiring(outcome *wire.Outcome) bool { return strings.HasPrefix(first(outcome.GetSigners()), "@") }
 
+// scheduling returns the name of the call that an event says has set a timer, and the id of its firing. From format 8, if one of
+// that call's signers is no party, the event's only signer is the contract, and its data has the submitter. The load sets its
+// timers on their calls' roots.
+func scheduling(e *wire.Event) (setter, id string, found bool) {
+	var news struct{ Contract, ID, Submitter string }
+	if e.GetName() != "scheduled" || json.Unmarshal(e.Data, &news) != nil {
+		return "", "", false
+	}
+	submitter := first(e.Signers)
+	if slices.Equal(e.Signers, []string{"@" + e.Root + ":" + news.Contract}) {
+		submitter = news.Submitter
+	}
+	return submitter + "/" + e.Id, news.ID, true
+}
+
 // checkTimers checks that each timer that was set has ended in just one way. It adds the firings to the commits, so that the
 // other checks look for their writes, postings and events.
 func (j *judge) checkTimers() {
 	ids, finals := map[string]string{}, map[string][]*wire.Outcome{}
 	for _, entry := range j.History {
-		var scheduled struct{ ID string }
-		if e := entry.Event; e.GetName() == "scheduled" && json.Unmarshal(e.Data, &scheduled) == nil {
-			ids[first(e.Signers)+"/"+e.Id] = scheduled.ID
+		if setter, id, found := scheduling(entry.Event); found {
+			ids[setter] = id
 		}
 		if o := entry.Outcome; isFiring(o) && isFinal(o) {
 			finals[o.Id] = append(finals[o.Id], o)
