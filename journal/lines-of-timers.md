@@ -40,3 +40,7 @@ The judge in `tools/promises` tied a firing to its call by the first signer of t
 format 8 that signer is the contract. The judge then took every firing for one that nobody had set, and reported 373 violations in a sound history. It now reads
 `submitter` from the data when the event's only signer is its own contract, and the first signer otherwise. Its planted faults run on both forms, and
 `TestATimerIsTiedOnlyToTheCallThatItsEventNames` shows that a wrong submitter, signer, call or firing is still caught.
+
+A run of the scenario with cuts then showed an older gap. The load sends another call under the id of one that has committed, and expects `id_reused`. Cuts of
+both its ledgers had lost the first call whole, so the second rightly committed, and the judge called its entry in the feed of changes a repeat. It now counts
+such a call as a commit, but only if no ledger has any part of the first, and every block that said that the first had committed is lost.

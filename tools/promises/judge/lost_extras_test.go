@@ -94,3 +94,34 @@ func TestPlantedFaultsOfTimersPortsAndChangesAreCaughtAcrossACut(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImpostorMayCommitOnlyUnderAnIDThatACutHasFreed(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		// b's cut has lost block 10.
+		ownerAt, impostorAt uint64
+		ownerKept, sound    bool
+	}{
+		{name: "the owner is lost whole", ownerAt: 10, impostorAt: 5, sound: true},
+		{name: "the owner's block is kept", ownerAt: 4, impostorAt: 5},
+		{name: "a peer has its part of the owner", ownerAt: 10, impostorAt: 5, ownerKept: true},
+		{name: "the impostor's block is lost", ownerAt: 10, impostorAt: 10},
+	} {
+		b := newBusy()
+		b.commit("x", "b", c.ownerAt, "a/c/mark/x", "b/c/mark/x")
+		if c.ownerKept {
+			b.last["a/c/mark/x"] = "{}"
+			b.Feeds[0].Deals = append(b.Feeds[0].Deals, record.Deal{Call: "alice/x", Records: record.State{"a/c/mark/x": "{}"}})
+		}
+		b.commit("x", "b", c.impostorAt).Plan = record.Plan{Doom: "id_reused", Impostor: true}
+		b.Feeds[1].Deals = append(b.Feeds[1].Deals, record.Deal{Call: "alice/x"})
+		got := b.judged().Violations
+		if c.sound && len(got) > 0 || !c.sound && len(got) == 0 {
+			t.Errorf("%s: %v", c.name, got)
+		}
+		j := newJudge(&b.Record)
+		if freed := j.tookFreedID(b.Calls[len(b.Calls)-1]); freed != c.sound {
+			t.Errorf("%s: the id counts as freed: %v", c.name, freed)
+		}
+	}
+}

@@ -22,7 +22,7 @@ func (j *judge) findSurvivors() {
 		for key := range part.Plan.Writes {
 			has[ledgerOf(key)] = true
 		}
-		if len(has) == 0 || call.Plan.Impostor {
+		if len(has) == 0 && !j.tookFreedID(call) {
 			continue
 		}
 		maps.DeleteFunc(part.Plan.Moves, func(key string, _ int64) bool { return !has[ledgerOf(key)] })
@@ -39,6 +39,19 @@ func (j *judge) findSurvivors() {
 		c.saved = earlier(c.saved, cmp.Or(c.sent, origin).Add(longestRun))
 		j.addCommit(c)
 	}
+}
+
+// tookFreedID reports whether an impostor has committed under an id that cuts had freed: no ledger has any part of the call that
+// had the id, and every block that said that it had committed is lost.
+func (j *judge) tookFreedID(call *record.Call) bool {
+	stands := func(send *record.Send) bool {
+		return send.Outcome.GetStatus() == wire.Status_STATUS_COMMITTED && !j.Lost(send.Receipt)
+	}
+	if !call.Plan.Impostor || !slices.ContainsFunc(call.Sends, stands) {
+		return false
+	}
+	owner := j.callsByName()[call.Name()]
+	return owner != nil && !j.kept(owner.Plan) && !slices.ContainsFunc(owner.Sends, stands)
 }
 
 // afterCuts puts off the time at which a hold is due until its ledger and its root have resumed, since a cut may bring back a
