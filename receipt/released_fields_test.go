@@ -18,7 +18,7 @@ func TestWhatReleasedClientsVerifyHasNoNewField(t *testing.T) {
 		{&wire.Header{}, 13 + 2},  // These two are set only from a cut on, which those SDKs could not follow anyway.
 		{&wire.Leaf{}, 7 + 1},     // No client is sent a change log.
 		{&wire.Outcome{}, 21 + 1}, // A timer's firing is shown only to a client that asks for those.
-		{&wire.Answer{}, 7 + 4},   // These answer only new kinds of query.
+		{&wire.Answer{}, 7 + 5},   // These answer only new kinds of query, or one that states format 8.
 		{&wire.Fault{}, 8}, {&wire.Trace{}, 1}, {&wire.Span{}, 8},
 		{&wire.Applied{}, 3}, {&wire.Event{}, 7}, {&wire.Value{}, 2}, {&wire.StreamHead{}, 4},
 	} {
