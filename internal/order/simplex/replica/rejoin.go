@@ -94,6 +94,7 @@ func (r *Replica) considerRejoining() {
 	}
 	// The ledger may have gone far past the proved height while this replica worked its way there.
 	atTip := j.proved && r.delivered >= j.height && r.keepsUp()
+	r.reachedTip = r.reachedTip || atTip
 	r.caughtUp = r.caughtUp || atTip && (r.seat != guest || r.finalized.slot >= r.horizon())
 	// Its folder counts as stale until then, even if it resumes, and an idle ledger would take long to get there.
 	if r.inStep() && !r.PastForgotten() && r.demanded < r.horizon() && r.config.Forgetful != nil && r.config.Forgetful() {

@@ -101,6 +101,8 @@ type Replica struct {
 	// announced is what everyone was last told of this replica.
 	announced standing
 	caughtUp  bool
+	// reachedTip is caughtUp without a guest's wait for its horizon.
+	reachedTip bool
 	// hadSeat says that it has had a seat in some epoch since it started.
 	hadSeat bool
 	// opensAt is the height from which it uses open slots, or 0 while the format has none.
@@ -331,8 +333,9 @@ func (r *Replica) Advance() (time.Duration, error) {
 }
 
 // CaughtUp reports whether the replica has delivered up to a tip that its peers proved after it started.
+// An observer casts no vote and is granted no block, so it waits for its horizon only once a rotation names it.
 func (r *Replica) CaughtUp() bool {
-	return r.caughtUp
+	return r.caughtUp || r.reachedTip && r.observes(r.config.Self)
 }
 
 // slot is the slot that the replica is in.
