@@ -15,6 +15,6 @@ A check that is changed is read by a model that did not write the change.
 | 069f58c3, 79e728a3 and 85689a5e | The first is stricter. The second exempts only a cache. After the third, stray verdicts on timers go untried |
 
 These have had no second reader: `aFailedCommitGivesNoAnswers`; the replacements of `platform-refusals.sh`, `quiet-chain-hides-lost-order.sh` and
-`mirror-frozen-in-listing-keeps-its-turn.sh`; the tests that 59e4553d, 538c1c8d, 4058c2db, eaefcb9b and 8abfc3fb changed or replaced; the exemption of `Answer.set_back_from_ms` in
+`mirror-frozen-in-listing-keeps-its-turn.sh`; the tests that 59e4553d, 538c1c8d, 4058c2db and eaefcb9b changed; the exemption of `Answer.set_back_from_ms` in
 `TestOnlyAnswersHaveGainedCertifiedFieldsSinceFormat7` and `TestWhatReleasedClientsVerifyHasNoNewField`; the key that 6d006519 lets an export leave behind;
 the stand-in for TLS in `hidden.test.ts`; and what the simulator, the judge of `tools/promises` and the tests of migrations were taught of those fixes.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -14,6 +13,7 @@ import (
 
 // A UUIDv7 is dated by its maker's clock, which may be ahead. So no deal commits an order through a port before the date of its
 // id, give or take PaidAheadMs. An id that is dated later than that after the ledger has started again was then paid by no port.
+// A timer that a deal sets may pay at once, so a ledger with a port holds that deal back too.
 //
 // To hold up every id for as long as a clock may be ahead would stop a ledger with a silent port for half an hour.
 //
@@ -23,40 +23,18 @@ import (
 
 // whyTooEarly returns the refusal that must take the place of a tree's commit, or nil.
 func (l *ids) whyTooEarly(p *presence) *wire.Fault {
-	if len(p.Asks)+len(p.Attempt.Orders) == 0 || p.Tree.DryRun || !l.has(rule.NonePaidEarly) {
+	mayPay := len(p.Asks)+len(p.Attempt.Orders) > 0 || len(l.ports) > 0 && slices.ContainsFunc(p.events, isScheduling)
+	if !mayPay || p.Tree.DryRun || !l.has(rule.NonePaidEarly) {
 		return nil
 	}
-	return l.whyAhead(p.Tree.Id, l.clock.TimeMs, limits.PaidAheadMs)
-}
-
-// whyAhead returns the refusal of an id that is dated more than a margin after a time, or nil.
-func (l *state) whyAhead(id string, timeMs, marginMs int64) *wire.Fault {
-	dateMs, dated := request.IDDate(id)
-	aheadMs := dateMs - timeMs
-	if !dated || aheadMs <= marginMs {
+	dateMs, dated := request.IDDate(p.Tree.Id)
+	aheadMs := dateMs - l.clock.TimeMs
+	if !dated || aheadMs <= limits.PaidAheadMs {
 		return nil
 	}
 	fault := l.fault(contract.Unavailable, reason.IDAhead, l.name, aheadMs)
 	fault.RetryAfterMs = min(aheadMs, limits.IDGraceMs)
 	return fault
-}
-
-// A timer may pay before the date of the call that has set it. Refusing such calls would keep a member with a fast clock from all
-// timers, on ledgers with no port too, and to put the firing off would let a member put off its own debts. So the margin is
-// IDGraceMs here, and a timer whose call is dated within that of a loss waits until the lost firings have been named.
-
-// whyTooEarlyForTimers returns nil if a tree may set timers. Those of another root wait whatever its ids are.
-func (a agenda) whyTooEarlyForTimers(t *ledgerpb.Tree) *wire.Fault {
-	if t.Root != a.l.name || t.DryRun || !a.l.has(rule.NonePaidEarly) {
-		return nil
-	}
-	return a.l.whyAhead(t.Id, t.StartedMs, limits.IDGraceMs)
-}
-
-// mayHaveSetEarly reports whether a call that has passed for new may have set timers in lost blocks, whose firings are unnamed.
-func (a agenda) mayHaveSetEarly(t *ledgerpb.Tree) bool {
-	dateMs, dated := request.IDDate(t.Id)
-	return t.Root == a.l.name && dated && a.awaitsLostFirings() && dateMs-limits.IDGraceMs <= a.l.openedMs()
 }
 
 // resumedKey is like openedKey, for the first block after the latest loss that has had the time read.

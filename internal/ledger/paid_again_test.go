@@ -219,3 +219,16 @@ func TestNoPortIsTakenForLostLongAfterACut(t *testing.T) {
 	require.Empty(t, w.enact("b", bobsPort(nil)))
 	require.Zero(t, w.status().UnheardMs)
 }
+
+func TestALedgerWithAPortSetsNoTimerBeforeItsCallsDate(t *testing.T) {
+	const script = "at x 0 [ ask x ]"
+	w := newPortWorld(t)
+	dateMs := w.nowMs + 20_000
+	id := datedID(dateMs)
+	require.EqualValues(t, reason.IDAhead, w.sendNow(id, "b", script, 1).Fault.GetCause())
+	require.Zero(t, w.ledger("b").View().Timers.Count)
+	require.Equal(t, wire.Status_STATUS_COMMITTED, w.sendNow(id, "a", "at x 90000 [ put k 1 ]", 1).Status, "a has no port")
+	w.nowMs = dateMs
+	w.run()
+	require.Equal(t, wire.Status_STATUS_COMMITTED, w.sendNow(id, "b", script, 2).Status)
+}

@@ -64,9 +64,6 @@ func (h *host) Schedule(name string, atMs int64, method string, args []byte, onR
 	if peer := (agenda{h.ledger.state}).mayHaveSet(t); peer != "" {
 		h.reject(contract.Unavailable, reason.TimerMayRepeat, h.ledger.name, peer)
 	}
-	if fault := (agenda{h.ledger.state}).whyTooEarlyForTimers(t); fault != nil {
-		h.fail(fault)
-	}
 	switch {
 	case parties != nil:
 	case t.Firing != nil:

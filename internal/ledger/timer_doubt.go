@@ -124,7 +124,7 @@ func (a agenda) hasLostKin(contract, id string) bool {
 
 // awaitsLostFirings reports whether a port or a peer may yet name more of those.
 func (a agenda) awaitsLostFirings() bool {
-	return a.l.lacksPort() || slices.ContainsFunc(a.l.ports, func(book *orders.Book) bool { return book.UnsaidMs() > 0 }) ||
+	return slices.ContainsFunc(a.l.ports, func(book *orders.Book) bool { return book.UnsaidMs() > 0 }) ||
 		slices.ContainsFunc(a.l.peers, func(p *peer) bool { return p.Telling.GetAwaitedMs() > 0 })
 }
 
@@ -143,11 +143,11 @@ func kinOf(set *ledgerpb.SetTimer) string {
 	return familyOf(set.Id)
 }
 
-// mayRepeat reports whether a tree may have set a timer before. One of this ledger's own has waited, unless it passed for new.
+// mayRepeat reports whether a tree may have set a timer before. One of this ledger's own has waited for the ports and the peers.
 func (a agenda) mayRepeat(t *ledgerpb.Tree, contract string, set *ledgerpb.SetTimer) bool {
 	a.l.inTurn()
 	rootHasLost := t.Root != a.l.name && (a.l.streams[t.Root].Cuts > 0 || a.l.predecessor.exists)
-	return rootHasLost && a.awaitsLostFirings() || a.mayHaveSetEarly(t) || a.firedBeforeFounding(contract, set.Id) ||
+	return rootHasLost && a.awaitsLostFirings() || a.firedBeforeFounding(contract, set.Id) ||
 		len(a.lostFirings(contract, kinOf(set))) > 0
 }
 

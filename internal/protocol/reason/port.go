@@ -17,9 +17,9 @@ var (
 	PortBusy = define("port_busy", "the outside system behind port %s cannot grant this now")
 )
 
-// IDAhead is why a root does not yet commit a deal that places orders or sets timers.
+// IDAhead is why a root does not yet commit a deal that has placed orders.
 var IDAhead = define("id_ahead",
-	"ledger %s takes no order or timer from a call whose UUIDv7 is dated %s ms ahead: check the clock that made it")
+	"ledger %s pays through no port before the date of a call's UUIDv7, which is %s ms ahead: check the clock that made it")
 
 // PeerMayHavePaid is why a root does not decide a call after its cut or its founding.
 var PeerMayHavePaid = define("peer_may_have_paid",

@@ -82,7 +82,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "guessed": "the call ran ahead of a change to a record that it reads, and must run again",
   "has_left": "%s has already given up its seat, and needs new keys to come back",
   "holds_capped": "trees rooted at %s hold too much here",
-  "id_ahead": "ledger %s takes no order or timer from a call whose UUIDv7 is dated %s ms ahead: check the clock that made it",
+  "id_ahead": "ledger %s pays through no port before the date of a call's UUIDv7, which is %s ms ahead: check the clock that made it",
   "id_reused": "%s has already used the id %s for a call with another method, arguments or signers",
   "id_spells_hidden": "contract %s may have a key from this id that none of the signers may read, so it is not known whether an earlier call has used the id: add a signer who may read that key, or have one look before you choose another id",
   "inexact": "a %s cannot be written as JSON, since it holds text that is not UTF-8, a malformed number, a time that RFC 3339 cannot express, or a field that an embedded type's method would drop",
